@@ -7,6 +7,17 @@ target_compile_options(caravan_options INTERFACE
   # GCC 12 reports these inside std::string and std::optional (GCC bugs 105329 and 80635).
   $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized>)
 
+set(caravan_test_timeout 300)
+add_library(caravan_test_main STATIC tests/main.cc)
+target_link_libraries(caravan_test_main PUBLIC caravan_options GTest::gmock)
+
+# Says that this folder's tests run in simulated time. No verdict of theirs depends on the machine's
+# speed, so they get only the processors that other tests leave, and the timeout only catches a hang.
+macro(caravan_simulated_time)
+  set_property(DIRECTORY PROPERTY LABELS simulated)
+  set(caravan_test_timeout 1800)
+endmacro()
+
 # caravan_library(NAME [USES target...] [TEST_USES target...])
 #
 # Makes this folder the library caravan::NAME. Files named *_test.cc become the program NAME_test,
@@ -33,9 +44,9 @@ function(caravan_test name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
   target_compile_definitions(${name} PRIVATE
     CARAVAN_TEST CARAVAN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-  target_link_libraries(${name} PRIVATE ${ARG_USES} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name} PRIVATE ${ARG_USES} caravan_test_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-    PROPERTIES TIMEOUT 300)
+    PROPERTIES TIMEOUT ${caravan_test_timeout})
 endfunction()
 
 # caravan_proto(NAME [GRPC] [USES target...])

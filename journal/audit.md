@@ -25,7 +25,7 @@ frame is hashed once for all the guests that have been handed over by then ([why
 ## What it costs
 
 In pre-copy the whole audit comes after the last page: 0.3 s of a 24 s drain. In relay only the last
-guest's does, which is 20 to 60 ms at every scale up to 1/4.
+guest's does, which is 20 to 60 ms at every scale up to 1/4. [A later change](audit-by-frame.md) took the locks out of it.
 
 ## A failed audit corrupted the source
 

@@ -6,6 +6,6 @@
 
 **Fix.** If the last agent's address is this machine's and nobody listens there, the new one waits for as long as the lease lasts. It serves its VMs meanwhile.
 
-**Test.** `test_an_agent_on_another_port_outwaits_a_lease_that_etcd_has_prolonged`, which failed before the fix.
+**Test.** `test_an_agent_on_another_port_outwaits_a_lease_that_etcd_has_prolonged`, which failed before the fix. It is now in `test_last_agent.py`.
 
 **Cost.** None. An agent that has also moved to another machine's address still waits only 7 s.

@@ -30,9 +30,17 @@ No state machine has changed, and no copy is ended. The simulator's operator no 
 
 **The cost.** Such a VM resumes without an order, about a second after the refusal. A source of an earlier release keeps it in quarantine as before.
 
-**What cannot be mended.** The VM stays in `committed_vms`. A cancel must end the migration though the destination cannot be reached, and the source then cannot tell a destination that runs the VM from one that will refuse it.
-If the report names the VM, it is false in the second case. If it does not, it leaves out a VM that has moved in the first. To correct it later would change a final report.
-`LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved` shows that, and is expected to fail.
+## The VM stayed in `committed_vms`
+
+We had called this impossible to mend: a source that is cancelled cannot tell a destination that runs the VM from one that will refuse it, so any final report may be false. The wrong guess was that a cancel must end the migration. It need only end the *wait*, and let the operator at the copies.
+
+**The options.** To leave such VMs out of a final `committed_vms` would omit VMs that have moved. To add them later would change a final report. So the report is not final: it stays `unconfirmed`, waits for `OPERATOR`, and names the copies in `quarantined_vms`. A command that follows it stops there with code 1, as it did.
+
+**What ends it.** From the cancel on the source reports from etcd's account, as a new agent always has, but keeps its figures. The destination's word makes it `committed` or `aborted`. If every VM is revived or deleted first, it is `aborted`. A discarded copy settles nothing, since it does not say where the VM is.
+
+**What went.** The rule that counted a copy in quarantine as moved, and the need to have a reported end in etcd before a refused VM runs. That VM is now taken back by the `word` machine, where the exploration checks it.
+
+**The tests.** `LateWithdrawal.*`, of which `AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved` had been expected to fail.
 
 ## If the source is deleted
 

@@ -12,10 +12,12 @@ We found it ourselves, and it was a known issue from 3440605 on.
 
 **Cost.** A command whose migration is aborted or refused reads etcd once more, and may write. If etcd is away, it ends 0.75 s later.
 
-**Still open.** If neither the source nor the one who asked it can write to etcd, as with a viewer or an etcd that needs over 0.75 s, and the source then dies, nobody who is asked later need know of the end. The list then gives the last status that etcd has, and its reason says that the source does not answer.
+**What nobody can know.** If neither the source nor the one who asked it can write to etcd, as with a viewer or an etcd that needs over 0.75 s, and the source then dies, nobody who is asked later need know of the end. The list then gave the last status that etcd has, and its reason says that the source does not answer.
 That breaks the promise that a final status stays final, and no protocol can keep that together with the promise that a cancel or a timeout aborts.
 Take a source that reaches neither etcd nor the destination, and two runs. In one the migration aborts, and a viewer is told so. In the other it waits for its link, and will commit. In both the source then stops answering.
 etcd and the destination hold the same in both runs, so a later list must say the same of both. It cannot say `aborted`, which is false in the second run, and anything else takes back the report of the first.
 The only way out is to tell nobody of an end that etcd does not have. Then a drain whose VMs are safely at home would not end for as long as etcd is away.
 To ask the destination would mend only the runs in which it has heard of the end, and in those it records the end itself within seconds if it has etcd.
-`ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd` shows it, and is expected to fail.
+
+So the list now says `unknown`, which takes no report back and names no phase that the migration has long left. A status that is being watched keeps its last phase, with the source's silence as its reason, since a drain's admission goes by it.
+The tests are `ClientTest.AMigrationIsUnknownWhileNeitherItsSourceNorEtcdCanTell` and `ReportedAbort.IsUnknownForAWhileIfNobodyWhoHeardOfItCouldWriteToEtcd`.

@@ -1,5 +1,7 @@
 # After a restore, the only copy of a template was set aside
 
+[templates-by-digest.md](templates-by-digest.md) has replaced all of this, which was last in 09d55dd.
+
 **How it showed.** An independent tester of the operator's tools replaced a template under its name, and restored an older snapshot of etcd. If the host with the new bytes was restarted first, it renamed its file to `NAME~refused` for good.
 `host delete` then gave that file up without `--force`.
 

@@ -1,6 +1,6 @@
 # Independent checks
 
-In an independent check, somebody who did not write the code holds it to [its promises](../docs/promises.md), which also gives the latest result. This entry keeps them
+In an independent check, somebody who did not write the code holds it to [its promises](../docs/promises.md). This entry keeps them
 all. Each says something only of the commit that it names. In particular, all in the table below came before P9, and before the tests had
 [a stricter judge](simulation.md), which found bugs that they had passed over. The bugs that they did find are in [bugs.md](bugs.md).
 
@@ -403,3 +403,91 @@ Two fixes were undone because they were worse than their bugs. The last tester b
 
 The whole cluster suite ran twice on a busy machine. Of its 13 failures, one was a bug of `host delete`, seven came of [agents that started slowly](bug-agent-slow-beside-a-namesake.md) or of the test beside them, and one was [a race in a test](bug-tests-race-the-machine.md#a-verdict-that-died-with-its-agent).
 In the other four, all in `test_resuming.py` at a load of 200, the drain ended before the test could act. Those races remain. `Exploration.TheCommitOfOneGuest` needs 156 s of its 300 s on a quiet machine, and ran out of time on the busy one.
+
+## The registry, real guests and safe defaults
+
+Five independent checks took a part each, on a machine whose load was 80 to 400. Each mended what it found, and nobody else has checked most of those fixes.
+
+| at | the saved check, on fresh seeds | migrations | faults | requests | broken promises |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `92bc6d5` | 43 trials | 333 | 376 | 9.9 million | None |
+| `f225563` | 35 trials | 266 | 294 | 6.8 million | None |
+
+Two small fixes to the programs followed, 119b2e0 and d1ad77e. The saved check knows nothing of QEMU guests or upgrades.
+
+| part | what was run | finds | mended |
+| --- | --- | ---: | ---: |
+| Members and the upgrade | About 30 scenarios, and 99 random faults under 28,958 acknowledged writes, of which none was lost | 12 | 12 |
+| Hosts' calls | 21 cases, 6,000 random calls, 32 malformed ones, and 28 earlier reproductions, of which 18 held and 10 can no longer be staged | 6 | 4 |
+| Defaults and networks | About 45 cases | 15 | 9 |
+| QEMU guests | 121 scenarios, with 98 kills, freezes and cuts. No guest that survived lost a connection or an acknowledged write. | 12 | 7 |
+| The protocol's changes | 28 orders of cancel, word, revival and restart, 48 stops of a process at the commit, and 12 undone writes | 4 | 2 |
+
+The worst finds were a destination that freed the only copy after a restore, a snapshot of a stopped member that lacked acknowledged writes, and a shorter `--members` that let an old disk past the guard. All are mended.
+[open.md](open.md) has what is not.
+
+One limit of a test was changed. `KeepsNoClientWaitingForOverASecond` allowed 1,500 ms, and passed by its seed: 0.1.0 takes 1,447 to 1,538 ms over 600 scenes. It now runs at every phase of a tick,
+and holds the quickest scene under 1,475 ms and each under 1,545. The check that measured this also proposed that form.
+
+## Recoveries, deadlines, loans of real guests and the fleet's jobs
+
+Independent checks took a part each, for about 25 minutes on a busy machine. Each mended most of what it found, and nobody else has checked those fixes. None saw an acknowledged write lost.
+
+| part | what was run | finds | mended |
+| --- | --- | ---: | ---: |
+| Restores and verdicts | 142 scenarios under 237,327 writes, of which 90 restored etcd in a copy or a commit | 6 | 4 |
+| Templates and the fleet's jobs | 22 random histories of 70 steps, 11 other cases of templates, and 36 rolls, racks and rebalances under faults | 6 | 3 |
+| Deadlines | 18 kills and freezes in mid-wave, and about 15 other cases | 9 | 5 |
+| Real guests | About 45 faults on loan, 132 flushed rounds over three kills, and some 400 racing commands | 10 | 5 |
+
+The worst finds were a prune that deleted the only file of untagged bytes, an error that advised deleting a host with its VMs' only disks, and a plain revival that ran a VM twice after a host was given up. All are mended.
+
+| at | the saved check, on fresh seeds | migrations | faults | requests | broken promises |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `e0a3038` | 18 trials | 116 | 141 | 3.8 million | None |
+| `bfb3854` | 8 trials | 56 | 74 | 1.1 million | None |
+| `fe32c90`, after the last fix | 14 trials | 92 | 110 | 2.9 million | None |
+
+It knows nothing of restores, deadlines or QEMU guests. Beside it, about 120 kills, freezes and cuts of three members had no live host called unreachable, in a fleet of three.
+
+## The quicker engine, prepared copies, saves, moving disks and listings
+
+Each part was checked on the real programs by the author of another, for about 15 minutes on a busy machine. None saw an acknowledged write lost.
+
+| part | what was run | finds | mended |
+| --- | --- | ---: | ---: |
+| Streams | 111 unshaped moves, 98 of them with a fault, under 126,463 writes | 0 | |
+| The audit and templates | 33 cases, with 6 late flips of a bit and 16 kills or freezes | 0 | |
+| The planner | 36 drains of 5 to 144 VMs under faults, of which one was void | 0 | |
+| Crowds | 11 faults among 212 to 1,502 VMs | 1 | 0 |
+| Prepared copies | 9 histories of 9 faults or commands, twice | 1 | 1 |
+| Saves | 14 faults under 23,032 writes, 8 damaged files and an old disk | 3 | 1 |
+| Moving disks | 28 moves, 12 of them with a fault, under 8,420 writes | 0 | |
+| Listings | 922 listings through 17 kills and freezes of members | 0 | |
+
+The lines of checkpoints had no check of their own, though every loan of a simulated guest above used them. The worst find was a saved VM in quarantine that got a process with empty memory.
+
+Some tests are weaker. Three tests of a restore now give leave first, so none on real processes has a forgotten loan without leave. The outcomes excuse a stall that is rightly reported as unknown.
+The planner's case "only the hottest" has another input.
+
+After the last fix, at `14aec8d`, the saved check ran 12 trials on fresh seeds at a load of 117, with 95 migrations, 119 faults and 2.0 million requests. No write was lost.
+One trial broke P4's limit of 1 s ([open.md](open.md)). That check knows nothing of prepared copies, saves or disks.
+
+## P11 to P13, joining, aborts and local drains
+
+A copy of the saved check, which is not in this repository, got four new kinds of episode. They are a deadline whose source loses power, a prepared drain, a save that is followed by a reboot and later by an old disk, and a restore in mid-drain.
+It holds the clients' record to linearizability, memory to each VM's twin and its sharing, and the reports to P11 to P13. It does not judge silences, and has no real guests.
+
+| part | what was run | finds | mended |
+| --- | --- | ---: | ---: |
+| That copy, at `15bdd0d2` | 2 trials, with 16 episodes, 30 faults and 120,570 requests | 0 | |
+| Joining | Twice 40 joiners on a token of 25 uses, with joiners and members killed. The finds came from reading the code and trying the role. | 3 | 0 |
+| Local drains, on a build before their last fixes | 23 scenarios and 66 runs with faults, under 220,100 writes. Six runs that wiped the destination could not be judged. | 4 | 1 |
+| Aborts | 10 cancels and 2 kills under 4,253 writes | 0 | |
+
+Three judges allow more than they did. A trial whose hold outlasts a lease is judged with that freeze as a further fault. A test's own oversleeping is taken off a guest's silence. A group that was withdrawn may be listed in quarantine.
+The guests of `test_clients.py` now come to rest after 20 s. An independent check accepted those four changes. Nobody has checked that the exploration exempts an arbiter that has lost its file from two rules.
+
+After the last fix to the programs, at `e3852bdc`, both checks ran on fresh seeds at a load of about 100, and neither found a broken promise. The saved check had 5 trials, with 40 migrations, 51 faults and 816,876 requests.
+The copy, with local drains as a fifth kind, had 3 trials, with 30 episodes, 55 faults and 344,020 requests.
+The timeline and the page were checked only by reading.

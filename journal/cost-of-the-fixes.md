@@ -47,3 +47,16 @@ The times show no cost. The worst stall of `heavy` was longer in both undisturbe
 
 The machine's host took at most 0.12 cores away. On a link of 1 Gbit/s the fixes cost no time that these runs can show, and about a tenth more of the source's processor time.
 The unshaped drain takes about a tenth longer. An hour earlier, a326284 took 1.29–1.35 s for it against 1.21–1.36 s, and its worst stall in `heavy` was 45–54 ms against 33–45 ms. So the longer stalls of ba5aca9 did not come back.
+
+## The registry, real guests and deadlines
+
+These runs of `caravan bench` alternated between 0.1.0 and 4fcaddb0, with TLS, on a quiet machine of 32 AMD EPYC cores. Each drain was verified.
+
+| case | 0.1.0, s | 4fcaddb0, s |
+| --- | --- | --- |
+| lumenfield at 1/128, floor 5.08 s | 5.28, 5.27, 5.28 | 5.28, 5.27, 5.30 |
+| uniform at 1/16, unshaped | 1.42, 1.43, 1.54 | 1.48, 1.57, 1.82 |
+
+The machine's own host took 0.3 cores in the runs of 1.54 and 1.57 s, and 2.2 in that of 1.82 s. So the unshaped drain may be a few per cent slower, and we did not look for the cause.
+
+In the same runs, a deadline's first forecast took 0.63 to 0.65 s for lumenfield at 1/64, and 2.2 to 2.3 s for sandboxes at 1/16, where the goal is 2 s. That crowd has a floor of 1.26 s, and had not all left after 10 s.

@@ -61,7 +61,7 @@ three times each, at scale 1/64 and four cases at a time. One run of 1.03 met a 
 
 Neither meets every goal. With 0.88, `wan` keeps its 95% and stalls are shorter, but in simulated time uniform on the long link takes 1.46 times its floor, and
 lumenfield at 300 Mbit/s 1.16 in place of 1.13. We kept 1.03, which all other figures and checks were made with. A share of about 1.0 has not been tried on real links, and is the next thing to try.
-These runs did not show the large losses of `heavy` and `storm` that [the benchmark](../bench/README.md) found at scale 1/16 with more drains at once.
+These runs did not show the large losses of `heavy` and `storm` that [the benchmark](figures.md#a-steady-link) found at scale 1/16 with more drains at once.
 
 `tuning.h` has 81 constants where it had 83, and `planner.cc` has grown from 314 lines to 385, partly by its advice to the operator. So the aim of a
 much smaller planner is missed.

@@ -59,4 +59,4 @@ We also first sent clients to the destination at the handover, as before. If the
 waited there for a guest that never came. They now wait at home until the destination says that it runs
 the guest, which adds half a round trip to the stall.
 
-[bench/README.md](../bench/README.md) has the figures.
+[figures.md](figures.md#ebef43e-against-e3a8a32) has the figures.

@@ -33,6 +33,10 @@ const hostsOf = ({ hosts }) =>
     ? count(hosts.length, "host")
     : hosts.map((name, i) => [i > 0 && ", ", hostLink(name)]);
 
+// A save has no record, and so no page.
+const migrationLink = (id) =>
+  id.startsWith("save-") ? h("code", id) : h("a", { href: migrationHref(id) }, h("code", id));
+
 const eventTable = (events) =>
   table(
     ["Time", "Who", "Action", "Hosts", "What", "Migration"],
@@ -42,7 +46,6 @@ const eventTable = (events) =>
       h(event.error ? "span.pill.failed" : "span.pill.deed", event.action),
       hostsOf(event),
       [h("p.reason", event.what), h("p.reason.quiet", event.error)],
-      event.migration &&
-        h("a", { href: migrationHref(event.migration) }, h("code", event.migration)),
+      event.migration && migrationLink(event.migration),
     ]),
   );

@@ -1,12 +1,19 @@
 // What more than one view is made of.
 
 import { h } from "./dom.js";
-import { bytes, PAGE_BYTES, percent, words } from "./format.js";
+import { bytes, PAGE_BYTES, percent, sum, words } from "./format.js";
 
 export const pill = (state) => h(`span.pill.${state}`, words(state));
 export const hostHref = (name) => `#/hosts/${name}`;
 export const hostLink = (name) => h("a", { href: hostHref(name) }, name);
 export const migrationHref = (id) => `#/migrations/${id}`;
+
+// None is chosen if there is nothing to move, or no room anywhere.
+export const route = ({ source, destination }) => [
+  hostLink(source),
+  " → ",
+  destination ? hostLink(destination) : h("span.absent", "no host"),
+];
 
 export const heading = (title, state, subtitle) =>
   h("div.heading", h("h1", title), state && pill(state), h("p", subtitle));
@@ -17,9 +24,9 @@ export const card = (title, aside, ...content) =>
 export const stats = (...all) =>
   h(
     "dl.stats",
-    all.map(([label, value, note]) =>
-      h("div", h("dt", label), h("dd", value), h("dd.note", note)),
-    ),
+    all
+      .filter(Boolean)
+      .map(([label, value, note]) => h("div", h("dt", label), h("dd", value), h("dd.note", note))),
   );
 
 // `parts` are [class, amount].
@@ -47,15 +54,18 @@ export function table(titles, rows) {
 
 // A host's cap as [use, bytes]. Without a census, shared and private are not told apart.
 export function memoryUses(host, census) {
-  const used = host.frames_used * PAGE_BYTES;
+  const prepared = sum(Object.values(host.prepared_frames), (frames) => frames * PAGE_BYTES);
+  const used = host.frames_used * PAGE_BYTES - prepared;
   const reserved = host.frames_reserved * PAGE_BYTES;
   const shared = Math.min(used, (census?.frames_shared ?? 0) * PAGE_BYTES);
   const inUse = census ? { shared, private: used - shared } : { used };
-  return Object.entries({ ...inUse, reserved, free: host.memory_cap_bytes - used - reserved });
+  const free = host.memory_cap_bytes - used - prepared - reserved;
+  const copies = prepared > 0 && { in_prepared_copies: prepared };
+  return Object.entries({ ...inUse, ...copies, reserved, free });
 }
 
 export function memory({ host, census }) {
   const uses = memoryUses(host, census);
-  const entries = uses.map(([use, amount]) => [use, [h("b", bytes(amount)), ` ${use}`]]);
+  const entries = uses.map(([use, amount]) => [use, [h("b", bytes(amount)), ` ${words(use)}`]]);
   return [bar(uses, host.memory_cap_bytes), legend(entries)];
 }

@@ -5,6 +5,7 @@ import { byName, count, frames, sum } from "./format.js";
 import { legend } from "./parts.js";
 
 const WIDTH = 1040;
+const LETTER_WIDTH = 8; // Enough for the average.
 const POOL_X = 230;
 const BAR_X = 480;
 const BAR_WIDTH = 440;
@@ -13,6 +14,7 @@ const COLOURS = 6; // .pool-0 and so on.
 const MOST_NAMED = 120; // More guests than this get thin rows with no names.
 
 const colourOf = (pool) => `pool-${pool % COLOURS}`;
+const titleOf = ({ name, is_template }) => (is_template ? `template ${name}` : `family of ${name}`);
 
 export function sharingPicture({ pools, guests }) {
   const rowHeight = guests.length > MOST_NAMED ? 3 : 16;
@@ -23,11 +25,16 @@ export function sharingPicture({ pools, guests }) {
   const placed = place(pools, rows);
   const height = Math.max(rows.length * rowHeight, placed.at(-1).y + POOL_HEIGHT / 2);
   const perPage = BAR_WIDTH / Math.max(1, ...guests.map((guest) => guest.pages));
+  // Long names widen the picture.
+  const room = (names) => LETTER_WIDTH * Math.max(0, ...names.map((name) => name.length));
+  const left = Math.min(0, POOL_X - 18 - 1.2 * room(pools.map(titleOf)));
+  const named = guests.length > MOST_NAMED ? [] : guests.map((guest) => guest.name);
+  const right = Math.max(WIDTH, BAR_X + BAR_WIDTH + 10 + room(named));
   const label = "Which VMs map which shared frames";
   return [
     h(
       "svg.sharing",
-      { viewBox: `0 0 ${WIDTH} ${height}`, role: "img", "aria-label": label },
+      { viewBox: `${left} 0 ${right - left} ${height}`, role: "img", "aria-label": label },
       placed.map((pool) => drawPool(pool, rowHeight)),
       rows.map((row) => drawGuest(row, pools, rowHeight, perPage)),
     ),
@@ -54,7 +61,8 @@ function place(pools, rows) {
   return placed;
 }
 
-function drawPool({ index, name, is_template, frames: held, users, y }, rowHeight) {
+function drawPool(pool, rowHeight) {
+  const { index, frames: held, users, y } = pool;
   const bend = (POOL_X + BAR_X) / 2;
   const tie = ({ row, pages }, i) => {
     const from = y + 26 * ((i + 0.5) / users.length - 0.5);
@@ -68,7 +76,7 @@ function drawPool({ index, name, is_template, frames: held, users, y }, rowHeigh
     `g.pool.${colourOf(index)}`,
     users.map(tie),
     h("rect", { x: POOL_X - 8, y: y - 17, width: 8, height: 34, rx: 3 }),
-    h("text.name", { x, y: y - 3 }, is_template ? `template ${name}` : `family of ${name}`),
+    h("text.name", { x, y: y - 3 }, titleOf(pool)),
     h("text", { x, y: y + 13 }, `${frames(held)} once, for ${count(users.length, "VM")}`),
   );
 }

@@ -8,6 +8,7 @@ import json
 from pathlib import Path
 
 import clients
+import hollow
 import machine
 import measure
 
@@ -40,6 +41,12 @@ def main():
     add(machine.kill, role=str, directory=Path)
     add(machine.kill_leader, member=int, directory=Path)
     add(machine.stop, directory=Path)
+    add(hollow.hollow, numbers=numbers, ip=str, directory=Path, guests=54, site_size=4, pages=2)
+    add(hollow.load, directory=Path, seconds=20)
+    add(hollow.freeze, directory=Path, seconds=10)
+    add(hollow.restart, directory=Path)
+    add(hollow.recovery, directory=Path)
+    add(measure.commands)
     add(clients.write, numbers=numbers, until=Path)
     add(measure.idle, bandwidth="16mbit")
     add(measure.roll, parallel=int, bandwidth="16mbit", hook="sleep 2")

@@ -76,12 +76,13 @@ class Client:
 def write(numbers, until):
     """Writes to these hosts' guests, wherever they go, until a file exists. Then reads back."""
     lists = in_parallel(lambda number: caravan("vm", "list", "--host", host_name(number)), numbers)
-    return asyncio.run(_write([Client(vm) for vms in lists for vm in vms], until))
+    return asyncio.run(_write([Client(vm) for vms in lists for vm in vms if vm["address"]], until))
 
 
 async def _write(clients, until):
     await asyncio.gather(*(client.write_until(until) for client in clients))
-    vms = {vm["name"]: vm for vm in caravan("vm", "list", "--live")}
+    shown = in_parallel(lambda client: caravan("vm", "show", client.name), clients)
+    vms = {vm["name"]: vm for vm in shown}
     dead = {host["name"] for host in caravan("host", "list") if host["state"] == "unreachable"}
     survivors = [client for client in clients if vms[client.name]["host"] not in dead]
     for client in survivors:

@@ -5,8 +5,9 @@ import re
 import subprocess
 import time
 from collections import Counter
+from urllib.request import urlopen
 
-from common import TEMPLATE_PAGES, caravan, etcd_members, etcd_metrics, in_parallel, spread
+from common import CARAVAN, TEMPLATE_PAGES, caravan, etcd_members, etcd_metrics, in_parallel, spread
 
 LONE_DRAINS = 5
 
@@ -35,13 +36,51 @@ def idle(bandwidth):
     } | _drain_figures(drains)
 
 
+def commands() -> dict[str, object]:
+    """The seconds of three runs of each command, and its peak memory. The site s1 is drained."""
+    parallel = max(len(caravan("host", "list")) // 10, 1)
+    lines = [
+        "host list",
+        "host list -o json",
+        "host list --selector rack=r3",
+        "vm list",
+        "vm list --limit 20",
+        "vm list --selector site=s1",
+        f"fleet roll --dry-run --max-parallel {parallel} --service-time 5m",
+    ]
+    figures = {line: _summary([_run(line) for _ in range(3)]) for line in lines}
+
+    vm = caravan("vm", "list", "--selector", "site=s1")[0]["name"]
+    caravan("vm", "label", vm, "role=db")
+    caravan("rule", "create", "db", "--apart", "role=db")
+    drains = []
+    for _ in range(3):
+        host = caravan("vm", "show", vm)["host"]
+        drains.append(_run(f"drain {host} --detach"))
+        caravan("migration", "watch", caravan("migration", "list", "--host", host)[-1]["id"])
+        caravan("host", "uncordon", host)
+    caravan("rule", "delete", "db")
+    figures["drain --detach, with a rule"] = _summary(drains)
+
+    with subprocess.Popen(
+        [CARAVAN, "web", "--listen", "127.0.0.1:0"], stderr=subprocess.PIPE, text=True
+    ) as web:
+        url = web.stderr.readline().split()[-1].rstrip("/")
+        for path in ("/api/overview", "/metrics"):
+            figures[path] = [_fetch(url + path) for _ in range(3)]
+        web.terminate()
+    return figures
+
+
 def roll(parallel, bandwidth, hook):
     """Rolls the whole fleet, and says how busy its drains were."""
     flags = ["--max-parallel", parallel, "--max-unavailable", 2 * parallel]
-    flags += ["--bandwidth", bandwidth, "--return-timeout", "30s"]
+    flags += ["--bandwidth", bandwidth, "--return-timeout", "30s", "--max-failures", 100]
     service = hook.removeprefix("sleep ") + "s"
     planning_s, plan = _timed("fleet", "roll", *flags, "--dry-run", "--service-time", service)
-    seconds, done = _timed("fleet", "roll", *flags, "--exec", hook, "--yes", check=False)
+    seconds, done = _timed(
+        "fleet", "roll", *flags, "--no-restart", "--exec", hook, "--yes", check=False
+    )
     listing_s, migrations = _timed("migration", "list")
     drains = [each for each in migrations if each["started_unix_ms"] >= done["started_unix_ms"]]
     committed = [drain for drain in drains if drain["state"] == "committed"]
@@ -91,12 +130,30 @@ def audit(vms):
                 f"{name} uses {host['frames_used']}, reserves {host['frames_reserved']}"
             )
     return {
-        "access_control": _etcd_refuses(hosts[0]["name"]),
         "hosts": Counter(host["state"] for host in hosts),
         "vms": Counter(vm["state"] for vm in listed),
         "problems": len(problems),
         "first_problems": problems[:10],
     }
+
+
+def _run(line: str) -> tuple[float, int]:
+    start = time.monotonic()
+    output = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    _, status, usage = os.wait4(subprocess.Popen([CARAVAN, *line.split()], **output).pid, 0)
+    assert status == 0, line
+    return round(time.monotonic() - start, 2), usage.ru_maxrss // 1024
+
+
+def _summary(runs: list[tuple[float, int]]) -> dict[str, object]:
+    return {"s": [seconds for seconds, _ in runs], "mib": max(mib for _, mib in runs)}
+
+
+def _fetch(url: str) -> float:
+    time.sleep(2)  # The page's cache lasts less long.
+    start = time.monotonic()
+    urlopen(url).read()
+    return round(time.monotonic() - start, 2)
 
 
 def _timed(*words, **options):
@@ -105,18 +162,9 @@ def _timed(*words, **options):
     return time.monotonic() - start, answer
 
 
-def _etcd_refuses(host):
-    """Whether etcd keeps a host's certificate from a key that is not Caravan's."""
-    certs = os.environ["CARAVAN_CERTS"]
-    command = ["etcdctl", "get", "/outside", f"--endpoints={os.environ['CARAVAN_ETCD']}"]
-    command += [f"--cacert={certs}/ca.crt"]
-    command += [f"--cert={certs}/host-{host}.crt", f"--key={certs}/host-{host}.key"]
-    return "permission denied" in subprocess.run(command, capture_output=True, text=True).stderr
-
-
 def _etcd_requests():
     pages = (etcd_metrics(*member) for member in etcd_members())
-    pattern = re.compile(r"^grpc_server_msg_received_total\S+ (\S+)$", re.MULTILINE)
+    pattern = re.compile(r"^caravan_member_calls_total\S* (\S+)$", re.MULTILINE)
     return sum(float(count) for page in pages for count in pattern.findall(page))
 
 
@@ -125,7 +173,7 @@ def _drain_figures(drains):
         "drain_s": spread(drain["seconds"] for drain in drains),
         "drain_s_per_mib": spread(d["seconds"] / d["footprint_bytes"] * 2**20 for d in drains),
         "stall_ms": spread(drain["stall_ms"]["max"] for drain in drains),
-        "pages_moved": sum(len(drain["vms"]) for drain in drains) * TEMPLATE_PAGES,
+        "pages_moved": sum(drain["unshared_bytes"] for drain in drains) // 4096,
         "pages_verified": sum(drain["pages_verified"] for drain in drains),
     }
 

@@ -16,6 +16,36 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, so its VMs cannot move."
 
+      - alert: CaravanEtcdHasNoLeader
+        expr: caravan_member_has_leader == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The member at {{ $labels.instance }} has no leader, and does not answer."
+
+      # Members clear this by themselves if dropping history makes room.
+      - alert: CaravanEtcdFull
+        expr: max(caravan_member_full) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd is full, so no VM can be made or moved."
+
+      # Hosts whose agents run report within seconds.
+      - alert: CaravanEtcdRecovering
+        expr: max(caravan_member_awaited_hosts) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A recovery of etcd awaits {{ $value }} of the hosts."
+
+      - alert: CaravanEtcdNearQuota
+        expr: caravan_member_used_bytes / caravan_member_quota_bytes > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The member at {{ $labels.instance }} will soon be full."
+
       # Either nothing is being sent, or the VMs write as fast as the link carries. A pause is no fault.
       - alert: CaravanDrainStuck
         expr: |
@@ -63,6 +93,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is full, and {{ $value }} VMs cannot write."
+
+      - alert: CaravanVmsLost
+        expr: caravan_vms_lost > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has lost {{ $value }} VMs."
 
       - alert: CaravanRollHasNoRunner
         expr: |

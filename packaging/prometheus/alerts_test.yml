@@ -53,7 +53,13 @@ tests:
       - {series: 'caravan_memory_cap_bytes{instance="a"}', values: 409600x10}
       - {series: 'caravan_memory_cap_bytes{instance="b"}', values: 409600x10}
       - {series: 'caravan_vms_waiting_for_memory{instance="a"}', values: 2x10}
+      - {series: 'caravan_vms_lost{instance="a"}', values: 3x10}
     alert_rule_test:
+      - eval_time: 10m
+        alertname: CaravanVmsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: a has lost 3 VMs.}
       - eval_time: 10m
         alertname: CaravanAgentDown
         exp_alerts:
@@ -146,3 +152,36 @@ tests:
         exp_alerts:
           - exp_labels: {severity: info, instance: a}
             exp_annotations: {summary: a has been cordoned for three days.}
+
+  - name: an etcd that stays full or without a leader is pointed out, and an election is not
+    interval: 1m
+    input_series:
+      - {series: 'caravan_member_has_leader{instance="a"}', values: 1 0x14}
+      - {series: 'caravan_member_has_leader{instance="b"}', values: 1 1 0 1x12}
+      - {series: 'caravan_member_full{instance="b"}', values: 0 0 1 0 1x11}
+      - {series: 'caravan_member_used_bytes{instance="b"}', values: 81x15}
+      - {series: 'caravan_member_quota_bytes{instance="b"}', values: 100x15}
+      - {series: 'caravan_member_awaited_hosts{instance="b"}', values: 0 9 2x13}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CaravanEtcdRecovering}
+      - eval_time: 7m
+        alertname: CaravanEtcdRecovering
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A recovery of etcd awaits 2 of the hosts.}
+      - {eval_time: 2m, alertname: CaravanEtcdFull}
+      - eval_time: 2m
+        alertname: CaravanEtcdHasNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The member at a has no leader, and does not answer."}
+      - eval_time: 6m
+        alertname: CaravanEtcdFull
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "etcd is full, so no VM can be made or moved."}
+      - eval_time: 11m
+        alertname: CaravanEtcdNearQuota
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: The member at b will soon be full.}

@@ -65,7 +65,8 @@ Status replace_file(const std::filesystem::path& path, std::string_view text, in
   ASSIGN_OR_RETURN(const Fd file, open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
   if (::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
       ::fsync(file.get()) == 0 && ::rename(draft.c_str(), path.c_str()) == 0) {
-    return ok();
+    ASSIGN_OR_RETURN(const Fd folder, open_file(path.parent_path() / ".", O_RDONLY | O_DIRECTORY));
+    if (::fsync(folder.get()) == 0) return ok();
   }
   Status failure = os_error("cannot write {}", path.string());
   ::unlink(draft.c_str());
@@ -93,7 +94,10 @@ Result<SharedFile> SharedFile::map(Fd file) {
   void* const start = ::mmap(aligned_gap(size), size, PROT_READ | PROT_WRITE,
                              MAP_SHARED | MAP_NORESERVE, file.get(), 0);
   if (start == MAP_FAILED) return os_error("cannot map {} bytes of shared memory", size);
-  return SharedFile(std::move(file), {static_cast<std::byte*>(start), size});
+  SharedFile mapped(std::move(file), {static_cast<std::byte*>(start), size});
+  if (::madvise(start, size, MADV_DONTDUMP) != 0)
+    return os_error("cannot keep shared memory out of core dumps");
+  return mapped;
 }
 
 bool SharedFile::unmap_some(size_t most) {

@@ -56,6 +56,9 @@ Result<Fd> create_memory_file(const std::string& name, size_t bytes);
 inline constexpr size_t kHugePageBytes = 2 << 20;
 
 // A whole file, mapped shared and writable, at an address where it can have huge pages.
+//
+// It is left out of core dumps. A dump would write every VM's memory to a file, and the kernel
+// would fill each hole in order to read it.
 class SharedFile {
  public:
   static Result<SharedFile> map(Fd file);

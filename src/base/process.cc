@@ -37,9 +37,10 @@ std::optional<std::vector<Fd>> assign_descriptors(posix_spawn_file_actions_t& ac
       ::posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_RDWR, 0);
       continue;
     }
-    const Fd& copy = copies.emplace_back(::fcntl(descriptors[number], F_DUPFD_CLOEXEC, end));
-    if (!copy) return std::nullopt;
-    ::posix_spawn_file_actions_adddup2(&actions, copy.get(), number);
+    int ours = descriptors[number];
+    if (ours < end) ours = copies.emplace_back(::fcntl(ours, F_DUPFD_CLOEXEC, end)).get();
+    if (ours < 0) return std::nullopt;
+    ::posix_spawn_file_actions_adddup2(&actions, ours, number);
   }
   ::posix_spawn_file_actions_addclosefrom_np(&actions, end);
   return copies;

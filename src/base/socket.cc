@@ -1,6 +1,5 @@
 #include "base/socket.h"
 
-#include <arpa/inet.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -10,13 +9,15 @@
 #include <vector>
 
 #include "base/number.h"
+#include "base/own_address.h"
 
 namespace caravan {
 namespace {
 
-Result<Fd> new_socket() {
-  Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket) return os_error("cannot open a socket");
+Result<Fd> new_socket(Endpoint endpoint) {
+  const int family = endpoint.is_ipv6() ? AF_INET6 : AF_INET;
+  Fd socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return os_error("cannot open a socket for {}", endpoint.ip());
   const int on = 1;  // Accepted sockets inherit it.
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   return socket;
@@ -27,12 +28,13 @@ Status cannot_connect(Endpoint endpoint, int failure) {
                std::generic_category().message(failure));
 }
 
-Result<Fd> begin_connecting(Endpoint endpoint, std::string_view congestion_control) {
-  ASSIGN_OR_RETURN(Fd socket, new_socket());
+Result<Fd> begin_connecting(Endpoint endpoint, std::optional<Endpoint> source,
+                            std::string_view congestion_control) {
+  ASSIGN_OR_RETURN(Fd socket, new_socket(endpoint));
+  if (source) RETURN_IF_ERROR(leave_from(socket.get(), *source));
   if (!congestion_control.empty()) use_congestion_control(socket.get(), congestion_control);
-  const sockaddr_in address = endpoint.to_sockaddr();
-  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
-      errno != EINPROGRESS) {
+  SocketAddress address = endpoint.to_sockaddr();
+  if (::connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS) {
     return cannot_connect(endpoint, errno);
   }
   return socket;
@@ -49,34 +51,6 @@ bool wait_for_any(std::span<pollfd> requests, Instant deadline) {
 
 }  // namespace
 
-Result<Endpoint> Endpoint::parse(std::string_view text) {
-  if (const size_t colon = text.rfind(':'); colon != std::string_view::npos) {
-    in_addr ip{};
-    const std::optional<uint16_t> port = parse_number<uint16_t>(text.substr(colon + 1));
-    if (port && ::inet_pton(AF_INET, std::string(text.substr(0, colon)).c_str(), &ip) == 1) {
-      return Endpoint(ntohl(ip.s_addr), *port);
-    }
-  }
-  return invalid("'{}' is not an address: try one like 127.0.0.1:7400", text);
-}
-
-Endpoint Endpoint::of_socket(const Fd& socket) {
-  sockaddr_in address{};
-  socklen_t size = sizeof address;
-  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
-  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
-}
-
-std::string Endpoint::ip() const {
-  return fmt::format("{}.{}.{}.{}", ip_ >> 24, ip_ >> 16 & 255, ip_ >> 8 & 255, ip_ & 255);
-}
-
-std::string Endpoint::to_string() const { return fmt::format("{}:{}", ip(), port_); }
-
-sockaddr_in Endpoint::to_sockaddr() const {
-  return {.sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = {htonl(ip_)}};
-}
-
 Result<PortRange> PortRange::parse(std::string_view text) {
   if (const size_t dash = text.find('-'); dash != std::string_view::npos) {
     const std::optional<uint16_t> first = parse_number<uint16_t>(text.substr(0, dash));
@@ -86,24 +60,26 @@ Result<PortRange> PortRange::parse(std::string_view text) {
   return invalid("'{}' is not a range of ports: try one like 16384-32767", text);
 }
 
+bool is_of_this_machine(Endpoint address) { return reserve_port(address.with_port(0)).ok(); }
+
 Result<Fd> reserve_port(Endpoint endpoint) {
-  ASSIGN_OR_RETURN(Fd socket, new_socket());
-  const sockaddr_in address = endpoint.to_sockaddr();
-  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+  ASSIGN_OR_RETURN(Fd socket, new_socket(endpoint));
+  SocketAddress address = endpoint.to_sockaddr();
+  if (::bind(socket.get(), address.get(), address.size) != 0)
     return os_error("cannot reserve {}", endpoint.to_string());
   return socket;
 }
 
 Result<Fd> listen_on(Endpoint endpoint) {
-  ASSIGN_OR_RETURN(Fd socket, new_socket());
+  ASSIGN_OR_RETURN(Fd socket, new_socket(endpoint));
   const auto allow_reuse = [&] {
     const int yes = 1;
     ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
   };
   // Not yet for any free port, or the kernel could pick one that another such socket has bound.
   if (endpoint.port() != 0) allow_reuse();
-  const sockaddr_in address = endpoint.to_sockaddr();
-  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+  SocketAddress address = endpoint.to_sockaddr();
+  if (::bind(socket.get(), address.get(), address.size) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
     return os_error("cannot listen on {}", endpoint.to_string());
   }
@@ -118,11 +94,12 @@ bool use_congestion_control(int socket, std::string_view name) {
 Result<Fd> connect_to(Endpoint endpoint, Duration timeout, const ConnectOptions& options) {
   constexpr size_t kMostAtOnce = 4;
   const Instant deadline = Clock::now() + timeout;
+  const std::optional<Endpoint> source = source_towards(endpoint, options.from);
   std::vector<Fd> sockets;
   do {
     // The first is kept, since the path may be so long that only it has time to be answered.
     if (sockets.size() == kMostAtOnce) sockets.erase(sockets.begin() + 1);
-    ASSIGN_OR_RETURN(Fd fresh, begin_connecting(endpoint, options.congestion_control));
+    ASSIGN_OR_RETURN(Fd fresh, begin_connecting(endpoint, source, options.congestion_control));
     sockets.push_back(std::move(fresh));
     std::vector<pollfd> requests;
     for (const Fd& socket : sockets) requests.push_back({.fd = socket.get(), .events = POLLOUT});
@@ -136,7 +113,10 @@ Result<Fd> connect_to(Endpoint endpoint, Duration timeout, const ConnectOptions&
     if (failure != 0) return cannot_connect(endpoint, failure);
     return std::move(sockets[answered - requests.begin()]);
   } while (Clock::now() < deadline);
-  return cannot_connect(endpoint, ETIMEDOUT);
+  return error(Code::kUnavailable,
+               "cannot connect to {}: nothing answers {}; the machine is down, or a firewall drops "
+               "the packets",
+               endpoint.to_string(), Endpoint::of_socket(sockets.front()).ip());
 }
 
 Fd accept_from(const Fd& listener) {

@@ -1,5 +1,6 @@
 #include "base/units.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/chrono.h>
 #include <strings.h>
 
@@ -49,16 +50,19 @@ std::string format_quantity(double value, std::initializer_list<Unit> units) {
 }  // namespace
 
 Result<uint64_t> parse_bytes(std::string_view text) {
-  const auto bytes = parse_quantity(text, {{"", 1},
-                                           {"B", 1},
-                                           {"KiB", 0x1p10},
-                                           {"MiB", 0x1p20},
-                                           {"GiB", 0x1p30},
-                                           {"TiB", 0x1p40},
-                                           {"K", 0x1p10},
-                                           {"M", 0x1p20},
-                                           {"G", 0x1p30},
-                                           {"T", 0x1p40}});
+  // Memory is sold in powers of two however it is spelt, so MB, Mi and M are all MiB.
+  std::string spelling = absl::AsciiStrToUpper(std::string(text));
+  absl::StripAsciiWhitespace(&spelling);
+  if (spelling.ends_with('B')) spelling.pop_back();
+  const auto bytes = parse_quantity(spelling, {{"", 1},
+                                               {"K", 0x1p10},
+                                               {"Ki", 0x1p10},
+                                               {"M", 0x1p20},
+                                               {"Mi", 0x1p20},
+                                               {"G", 0x1p30},
+                                               {"Gi", 0x1p30},
+                                               {"T", 0x1p40},
+                                               {"Ti", 0x1p40}});
   if (!bytes) return invalid("'{}' is not a size: try one like 256MiB or 4GiB", text);
   return *bytes;
 }

@@ -13,6 +13,13 @@ TEST(Units, ParsesWhatPeopleWrite) {
   EXPECT_EQ(*parse_duration("30m"), 30min);
 }
 
+TEST(Units, TakesASizeHoweverItIsSpelt) {
+  for (const char* text : {"400MB", "400Mi", "400M", "400 mb", " 400MiB ", "409600KB"})
+    EXPECT_EQ(parse_bytes(text).value_or(0), 400 * kMiB) << text;
+  for (const char* text : {"400iB", "400MBB", "400Mbit", "1,024MiB"})
+    EXPECT_FALSE(parse_bytes(text).ok()) << text;
+}
+
 TEST(Units, AddsTheTermsOfADuration) {
   EXPECT_EQ(*parse_duration("1h30m"), 90min);
   EXPECT_EQ(*parse_duration("1d2m0.5s"), 24h + 2min + 500ms);

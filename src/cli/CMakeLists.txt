@@ -1,5 +1,7 @@
-caravan_library(cli USES caravan::daemon caravan::bench caravan::fleet absl::strings CLI11::CLI11)
+caravan_library(cli USES caravan::daemon caravan::bench caravan::fleet caravan::qemu_abi caravan::member
+  absl::strings CLI11::CLI11)
 
 add_executable(caravan main.cc)
 target_link_libraries(caravan PRIVATE caravan::cli)
 add_dependencies(cli_test caravan caravan-guest)
+add_dependencies(cluster_test caravan)

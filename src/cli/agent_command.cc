@@ -1,6 +1,7 @@
 // caravan agent.
 
 #include "agent/daemon/agent.h"
+#include "base/own_address.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
@@ -9,6 +10,17 @@
 namespace caravan {
 namespace {
 
+Result<Endpoint> parse_migration_address(const std::string& text) {
+  Result<Endpoint> address = Endpoint::parse_ip(text);
+  if (!address.ok()) address = Endpoint::parse(text);
+  if (!address.ok() || !address->is_wildcard()) return address;
+  return invalid("it needs an address that other hosts can reach, not {}", address->ip());
+}
+
+Result<Duration> parse_time_or_zero(const std::string& text) {
+  return text == "0" ? Duration::zero() : parse_duration(text);
+}
+
 Result<Report> serve(AgentOptions options, const Program& program) {
   ASSIGN_OR_RETURN(const Settings settings, program.settings());
   options.etcd_urls = settings.etcd_urls;
@@ -16,6 +28,7 @@ Result<Report> serve(AgentOptions options, const Program& program) {
     ASSIGN_OR_RETURN(options.security, Keyring::of_host(settings.certs, options.name));
     options.certs = settings.certs;
   }
+  own_addresses() = {options.listen, options.migration_listen.value_or(options.listen)};
   RETURN_IF_ERROR(run_agent(options));
   return Report{Json{{"name", options.name}}};
 }
@@ -35,14 +48,27 @@ void add_agent_command(Program& program) {
   add_parsed(command, "--memory", "SIZE", options.memory_bytes, parse_memory_size,
              "The hard cap on frames")
       ->required();
+  // This lets a host offer more than it has, which costs nothing until VMs write that much. It is
+  // off because the kernel then kills VMs. Turn it on for a trial, as `caravan up` does, or if
+  // there is swap for the rest. See journal/cap-and-page-tables.md.
+  command.add_flag("--overcommit", options.overcommit,
+                   "Allow a cap that the machine or the cgroup cannot keep");
   add_parsed(command, "--listen", "IP:PORT", options.listen, Endpoint::parse,
-             "The API's address; every other port is on the same IP")
+             "The API's address; by default, every other port is on the same IP")
       ->required();
+  add_parsed(
+      command, "--migration-listen", "IP[:PORT]", options.migration_listen, parse_migration_address,
+      "Where migrations arrive and leave (default: the IP of --listen, and its port + 1500)");
   add_parsed(command, "--guest-ports", "FIRST-LAST", options.guest_ports, PortRange::parse,
              "The ports that VMs listen on (default: 16384-32767)");
   command.add_option("--state-dir", options.state_dir, "A folder of its own")
       ->type_name("DIR")
       ->required();
+  command
+      .add_option("--save-dir", options.save_dir, "Where VMs are saved (default: the state folder)")
+      ->type_name("DIR");
+  add_parsed(command, "--shutdown-moves", "TIME", options.shutdown_moves, parse_time_or_zero,
+             "How long a shutdown may move VMs before it saves the rest (default: 15m)");
   add_labels(command, "--label", options.labels, "Hosts with the same `site` are neighbours");
   add_parsed(command, "--history", "TIME", options.history, parse_duration,
              "How long to keep the records of migrations (default: 168h)");
@@ -51,6 +77,10 @@ void add_agent_command(Program& program) {
   // management network. journal/bug-exhaustion.md covers only the limits on its requests.
   add_parsed(command, "--http", "IP:PORT", options.http, Endpoint::parse,
              "Serve metrics, health and the host's page there, to anyone");
+  command
+      .add_option("--bridge", options.bridge,
+                  "The Linux bridge that QEMU guests' network cards join")
+      ->type_name("BRIDGE");
   // This lets a host hold more frames than it has memory for; neither that gain nor its speed was
   // measured. It is off because VMs then depend on a disk, which can be slow or full. Turn it on if
   // memory is short, on ext4 or XFS. journal/bug-store-file-unlocked-by-adoption.md covers only the

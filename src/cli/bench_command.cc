@@ -9,6 +9,7 @@
 #include "cli/migration_flags.h"
 #include "cli/progress.h"
 #include "cli/scenario_flags.h"
+#include "control/client/labels.h"
 #include "control/client/migrations.h"
 #include "lab/bench/benchmark.h"
 #include "lab/bench/reaper.h"
@@ -23,6 +24,7 @@ constexpr uint64_t kFreshSeeds = 1'000'000'000;  // Short to type, and exact in 
 struct BenchFlags {
   ScenarioFlags scenario;
   BenchOptions options;
+  std::map<std::string, std::string> priorities;  // Of VMs, or of whole sets.
   // These four override the scenario's link.
   std::optional<double> mbit;
   std::optional<Duration> round_trip;
@@ -40,6 +42,24 @@ Result<Scenario> scenario_for(const BenchFlags& flags) {
   link.reorder_percent = flags.reorder_percent.value_or(link.reorder_percent);
   if (flags.round_trip) link.rtt_ms = to_milliseconds(*flags.round_trip);
   return scenario;
+}
+
+// A VM's own name sorts after its set's, and so has the last word.
+Status set_priorities(const BenchFlags& flags, BenchOptions& options) {
+  for (const auto& [name, text] : flags.priorities) {
+    ASSIGN_OR_RETURN(const int64_t priority, priority_of({{"priority", text}}));
+    bool known = false;
+    for (const GuestSet& set : options.scenario.sets) {
+      for (uint32_t index = 0; index < set.count; ++index) {
+        if (name != set.name && name != set.guest_name(index)) continue;
+        (*options.migration.mutable_deadline()->mutable_priorities())[set.guest_name(index)] =
+            priority;
+        known = true;
+      }
+    }
+    if (!known) return invalid("--priority: the scenario has no VM or set named '{}'", name);
+  }
+  return ok();
 }
 
 // Makes the folders, and returns in a process whose leavings will be cleared away.
@@ -64,17 +84,19 @@ Result<Report> bench(const Program& program, const BenchFlags& flags) {
   options.scale = flags.scenario.options.scale;
   options.content_file = flags.scenario.content_file;
   options.insecure = program.given_settings().insecure;
+  RETURN_IF_ERROR(set_priorities(flags, options));
   RETURN_IF_ERROR(check_feasible(options));
   RETURN_IF_ERROR(move_in(options));
 
   tell(bench_title(flags.scenario, options.scenario) + "\n");
   Progress progress = Progress::for_standard_error();
-  const BenchObserver observer{.on_stage = [](const std::string& stage) { tell(stage + "\n"); },
-                               .on_status =
-                                   [&](const api::Migration& status) {
-                                     tell(progress.update(status, Clock::now()));
-                                     if (is_final(status)) tell(progress.finish());
-                                   }};
+  const BenchObserver observer{
+      .on_stage = [&](const std::string& stage) { tell(progress.finish() + stage + "\n"); },
+      .on_status =
+          [&](const api::Migration& status) {
+            tell(progress.update(status, Clock::now()));
+            if (is_final(status)) tell(progress.finish());
+          }};
   ASSIGN_OR_RETURN(const BenchResult result, run_benchmark(options, observer));
   return Report{bench_json(flags.scenario, options, result),
                 bench_text(flags.scenario, options, result),
@@ -128,6 +150,25 @@ void add_network_flags(CLI::App& command, BenchFlags& flags) {
       "Put the VMs' clients beside the source or the destination, so that they use the link");
 }
 
+void add_prepare_flags(CLI::App& command, std::optional<Preparing>& prepare) {
+  const auto given = [&]() -> Preparing& { return prepare ? *prepare : prepare.emplace(); };
+  CLI::Option* const flag =
+      add_prepare_flag(command, given, "Prepare a copy first, and report that apart");
+  const auto add = [&](const char* name, const char* type, auto parse, auto field,
+                       const char* help) {
+    const auto store = [=](const std::string& text) {
+      const auto value = parse(text);
+      reject_unless_ok(name, value.status());
+      given().*field = *value;
+    };
+    command.add_option_function<std::string>(name, store, help)->type_name(type)->needs(flag);
+  };
+  add("--prepare-bandwidth", "RATE", parse_bits_per_s, &Preparing::bandwidth_bits_per_s,
+      "The prepared copy's limit, in place of --bandwidth");
+  add("--prepare-for", "TIME", parse_duration, &Preparing::stands_for,
+      "How long it stands once it is whole (default: half as long as that took)");
+}
+
 }  // namespace
 
 void add_bench_command(Program& program) {
@@ -141,10 +182,16 @@ void add_bench_command(Program& program) {
   add_scenario_flags(command, flags.scenario);
   command.get_option("--seed")->description("Default: a fresh one");
   add_migration_flags(command, flags.options.migration);
+  add_deadline_flag(command, flags.options.migration,
+                    "Give the drain this deadline, and kill the source at it");
+  add_labels(command, "--priority", flags.priorities,
+             "Of a VM or a set under --deadline, as in db=10");
+  command.get_option("--priority")->needs("--deadline");
+  add_prepare_flags(command, flags.options.prepare);
   add_network_flags(command, flags);
   // This tests a source that is nearly full, and has no gain to measure. It is off because it
-  // starves the VMs: with 32 MiB free the worst kept 17% of its work (bench/README.md). Turn it on
-  // after changing how memory is staged. journal/range.md has runs with it.
+  // starves the VMs: with 32 MiB free the worst kept 17% of its work (journal/figures.md). Turn it
+  // on after changing how memory is staged. journal/range.md has runs with it.
   add_parsed(command, "--source-free", "SIZE", flags.options.source_free_bytes, parse_memory_size,
              "Leave the source only this much memory as its VMs start");
   // This measures two builds by one benchmark, and has no gain to measure. It is off because it

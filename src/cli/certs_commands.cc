@@ -1,5 +1,6 @@
 // caravan certs.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include "base/units.h"
@@ -7,7 +8,6 @@
 #include "cli/flags.h"
 #include "cli/table.h"
 #include "control/client/certificates.h"
-#include "control/fleet/launch.h"
 
 namespace caravan {
 namespace {
@@ -17,10 +17,12 @@ using Role = Principal::Role;
 
 struct CertsFlags {
   std::string directory;
+  std::vector<std::string> more_words;  // Without a flag of their own; see `sort_out`.
   std::map<Role, std::vector<std::string>> names;
   std::vector<std::string> etcd_addresses;
   bool etcd = false;
   bool authority = false;
+  bool signer = false;
   Life life;
 
   std::set<Principal> holders() const {
@@ -31,6 +33,37 @@ struct CertsFlags {
     return all;
   }
 };
+
+// The folder may stand before or after `--host a b`, so those flags take one word each, and the
+// others are given to them here. One that comes after a flag is the folder only if it looks so.
+Result<CertsFlags> sort_out(CertsFlags flags, const CLI::App& command) {
+  std::vector<std::string> words = std::exchange(flags.more_words, {});
+  words.insert(words.begin(), std::exchange(flags.directory, ""));
+  std::optional<Role> role;
+  auto next = words.begin();
+  for (const CLI::Option* const option : command.parse_order()) {
+    for (const Role each : kNamedRoles) {
+      if (option->check_lname(std::string(name_of(each)))) role = each;
+    }
+    if (option->check_lname("etcd-address")) role = Role::kEtcd;
+    if (!option->get_positional()) continue;
+    const std::string& word = *next++;
+    std::error_code unknown;
+    if (flags.directory.empty() &&
+        (!role || word.find('/') != std::string::npos || fs::is_directory(word, unknown))) {
+      flags.directory = word;
+    } else if (!role) {
+      return invalid("'{}' is not understood here; names follow a flag such as --host", word);
+    } else if (role == Role::kEtcd) {
+      flags.etcd_addresses.push_back(word);
+    } else {
+      RETURN_IF_ERROR(check_name(name_of(*role), word));
+      flags.names[*role].push_back(word);
+    }
+  }
+  for (std::string& address : flags.etcd_addresses) absl::StripAsciiWhitespace(&address);
+  return flags;
+}
 
 std::string state_of(const Issued& issued) {
   if (issued.revoked) return "revoked";
@@ -131,12 +164,12 @@ Result<Issued> issue_one(const CertsFlags& flags) {
   const std::set<Principal> holders = flags.holders();
   if (holders.size() + (flags.etcd_addresses.empty() ? 0 : 1) != 1) {
     return invalid(
-        "say whom it is for, with one of --host NAME, --operator NAME, --viewer NAME and "
+        "say whom it is for, with one of --host NAME, --operator NAME, --drainer NAME, --viewer "
+        "NAME and "
         "--etcd-address ADDRESS");
   }
   if (holders.empty())
     return issue_etcd_certificate(flags.directory, flags.etcd_addresses, flags.life);
-  RETURN_IF_ERROR(check_distinct(flags.directory, *holders.begin()));
   return issue_certificate(flags.directory, *holders.begin(), flags.life);
 }
 
@@ -157,15 +190,42 @@ Result<Report> issue(const CertsFlags& flags) {
   }
   report.text +=
       fmt::format("The certificate expires at {}.\n", format_utc(issued.expires_unix_ms));
-  if (const EtcdUser user = EtcdUser::in(issued.pem); user.name != issued.holder.name) {
-    report.text +=
-        fmt::format("The name has been revoked before, so etcd will know it as '{}'.\n", user.name);
-    if (!issued.holder.is_person())
-      report.text += "Agents of earlier releases will refuse it, so finish any upgrade first.\n";
-  }
-  if (issued.holder.role != Role::kEtcd)
-    report.text += "Once etcd runs, `caravan etcd secure` admits it there.\n";
   return report;
+}
+
+Result<Report> make_signer(const CertsFlags& flags) {
+  if (!flags.holders().empty() || !flags.etcd_addresses.empty() || flags.life)
+    return invalid("give --signer by itself");
+  ASSIGN_OR_RETURN(const Issued issued, issue_signer(flags.directory));
+  return Report{
+      Json{{"certs", flags.directory},
+           {"files", Json::array({"signer.crt", "signer.key"})},
+           {"expires_unix_ms", issued.expires_unix_ms}},
+      fmt::format("Made signer.crt and signer.key in {}. Put them beside each member's etcd.crt.\n"
+                  "Members then admit hosts that have tokens, and renew hosts' certificates.\n",
+                  flags.directory)};
+}
+
+// `files` names those of all, and the other fields describe the first.
+Result<Report> issue_all(const CertsFlags& flags, const Program&) {
+  if (flags.directory.empty()) return invalid("name the folder that `caravan certs init` made");
+  if (flags.signer) return make_signer(flags);
+  if (flags.holders().size() < 2 || !flags.etcd_addresses.empty()) return issue(flags);
+  Report all;
+  for (const Principal& holder : flags.holders()) {
+    CertsFlags one = flags;
+    one.names = {{holder.role, {holder.name}}};
+    const Result<Report> made = issue(one);
+    if (!made.ok()) tell(all.text);
+    RETURN_IF_ERROR(made.status());
+    all.text += made->text;
+    if (all.json) {
+      for (const Json& file : made->json->at("files")) all.json->at("files").push_back(file);
+    } else {
+      all.json = made->json;
+    }
+  }
+  return all;
 }
 
 Result<Report> list(const CertsFlags& flags, const Program& program) {
@@ -233,24 +293,11 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
   return report;
 }
 
-// Gives the names of the VMs whose tombstones these holders had signed.
-Result<std::vector<std::string>> uphold_deletions(const Client& client,
-                                                  const std::set<Principal>& holders) {
-  std::set<std::string> operators;
-  for (const Principal& holder : holders) {
-    if (holder.role == Role::kOperator) operators.insert(holder.name);
-  }
-  ASSIGN_OR_RETURN(const auto vms, client.registry().countersign_tombstones(operators));
-  std::vector<std::string> names;
-  for (const records::Vm& vm : vms) names.push_back(vm.name());
-  return names;
-}
-
 Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
   const std::set<Principal> holders = flags.holders();
   if (holders.empty())
-    return invalid("say whose, with --host NAME, --operator NAME or --viewer NAME");
+    return invalid("say whose, with --host NAME, --operator NAME, --drainer NAME or --viewer NAME");
   const Result<Settings> settings = settings_for(directory, program);
   Result<Client> client =
       settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
@@ -260,41 +307,42 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
         describe(client->security()->holder()));
   }
   client = after_catching_up(std::move(client), directory);
-  const Result<Revocations> before =
-      client.ok() ? revocations_in_force(*client, directory) : client.status();
-  if (!before.ok()) client = before.status();
-  // First, so that nothing which they write after their revocation gets another's signature.
-  const Result<std::vector<std::string>> deleted =
-      client.ok() ? uphold_deletions(*client, holders) : client.status();
-  ASSIGN_OR_RETURN(const Revocations earlier, merge_revocations(directory, ""));
+  // A host that has joined must be revocable even if etcd is down, or has forgotten how it came.
+  if (read_certificate(IdentityFiles::of_signer(directory).certificate).ok()) {
+    for (const std::string& host : hosts_among(holders)) {
+      if (!client.ok() || !absl::IsNotFound(client->registry().host(host).status()))
+        RETURN_IF_ERROR(note_joined_host(directory, host));
+    }
+  }
   RETURN_IF_ERROR(revoke_certificates(directory, holders));
 
   const std::string list = revocations_file(directory);
-  Report report{Json{{"revocations", list}},
-                fmt::format("Revoked every certificate of {}. Copy {} to etcd's members.\n",
-                            describe(holders), list)};
-  if (deleted.ok() && !deleted->empty()) {
-    report.text += fmt::format("Their deletions stand, of VMs whose hosts may be away: {}.\n",
-                               absl::StrJoin(*deleted, ", "));
-  }
-  if (client.ok() && !deleted.ok())
-    warn("a VM that a revoked operator has deleted with --force may come back with its host");
+  Report report{
+      Json{{"revocations", list}},
+      fmt::format("Revoked every certificate of {}. The list is {}.\n", describe(holders), list)};
   const Result<Delivery> delivery =
-      client.ok() ? deliver_revocations(*client, settings->etcd_urls, directory) : client.status();
+      client.ok() ? deliver_revocations(*client, directory) : client.status();
   if (delivery.ok())
     record(*client, {"revoke-certificates", describe(holders), "", hosts_among(holders)});
-  const Status upheld =
-      delivery.ok() ? countersign_rolls(*client, *before) : note_unpublished(directory, earlier);
-  if (!upheld.ok())
-    warn("a roll that a revoked operator was the last to write can now only be cancelled");
   add_delivery(report, delivery, "copy that file to each host's folder of certificates");
   return report;
+}
+
+Result<Report> publish(const CertsFlags& flags, const Program& program) {
+  ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
+  ASSIGN_OR_RETURN(const Settings settings, settings_for(directory, program));
+  ASSIGN_OR_RETURN(const Client client, connect_to_cluster_of(directory, settings));
+  RETURN_IF_ERROR(publish_revocations(client, directory).status());
+  RETURN_IF_ERROR(publish_renewals(client, directory));
+  return Report{Json{{"certs", directory.string()}},
+                fmt::format("etcd has every revocation and renewal of {}.\n", directory.string())};
 }
 
 void add_holders(CLI::App& command, CertsFlags& flags) {
   for (const auto& [role, help] :
        {std::pair{Role::kHost, "This host's agent"},
         {Role::kOperator, "This operator, by the name that logs and events show"},
+        {Role::kDrainer, "This drainer: automation that can only look, cordon and drain"},
         {Role::kViewer, "This viewer, who can look at the fleet and change nothing"}}) {
     const std::string kind(name_of(role));
     add_name(command, "--" + kind, kind, flags.names[role], help)->allow_extra_args(false);
@@ -314,8 +362,12 @@ void add_certs_commands(Program& program) {
   constexpr const char* kFolder = "The folder that `certs init` made";
   const auto flags_of = [&](CLI::App& command, auto action) -> CertsFlags& {
     auto& flags = program.on<CertsFlags>(
-        command, [&program, action](const CertsFlags& given) { return action(given, program); });
+        command, [&program, &command, action](const CertsFlags& given) -> Result<Report> {
+          ASSIGN_OR_RETURN(const CertsFlags sorted, sort_out(given, command));
+          return action(sorted, program);
+        });
     command.add_option("dir", flags.directory, fmt::format("{} (default: --certs)", kFolder));
+    command.add_option("names", flags.more_words)->group("");
     return flags;
   };
 
@@ -324,16 +376,21 @@ void add_certs_commands(Program& program) {
   first.add_option("dir", program.on<std::string>(first, init), "The folder for them")->required();
 
   CLI::App& issuing = add_command(group, "issue", "Make a new key and its certificate",
-                                  "caravan certs issue ./certs --host h1\n"
+                                  "caravan certs issue ./certs --host h1 h2\n"
                                   "caravan certs issue ./certs --operator ada --valid-for 30d\n"
                                   "caravan certs issue ./certs --viewer noc\n"
+                                  "caravan certs issue ./certs --drainer patcher\n"
                                   "caravan certs issue ./certs --etcd-address 192.0.2.1,192.0.2.2");
-  CertsFlags& issued = program.on<CertsFlags>(issuing, issue);
-  issuing.add_option("dir", issued.directory, kFolder)->required();
+  CertsFlags& issued = flags_of(issuing, issue_all);
+  issuing.get_option("dir")->description(kFolder)->required();
   add_holders(issuing, issued);
   issuing.add_option("--etcd-address", issued.etcd_addresses, "etcd, reached at these addresses")
       ->delimiter(',')
       ->allow_extra_args(false);
+  // This spares each host the copying of a key, and its yearly renewal. It is off because whoever
+  // then controls a member can pass for any host. Turn it on unless the members are less trusted
+  // than the hosts. See journal/joining.md.
+  issuing.add_flag("--signer", issued.signer, "The members' key for admitting and renewing hosts");
   add_parsed(issuing, "--valid-for", "TIME", issued.life, parse_life,
              "Default: 90d for a person, and 365d for a host or etcd");
 
@@ -362,6 +419,11 @@ void add_certs_commands(Program& program) {
       add_command(group, "revoke", "Have the fleet refuse all of somebody's certificates",
                   "caravan certs revoke ./certs --operator ada");
   add_holders(revoking, flags_of(revoking, revoke));
+
+  flags_of(add_command(group, "publish",
+                       "Give etcd the revocations and renewals that it lacks, as after a restore",
+                       "caravan certs publish ./certs"),
+           publish);
 }
 
 }  // namespace caravan

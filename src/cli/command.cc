@@ -13,7 +13,10 @@
 #include <system_error>
 #include <thread>
 
+#include "base/endpoint.h"
+#include "base/list.h"
 #include "cli/vocabulary.h"
+#include "control/client/local_client.h"
 #include "control/client/unsettled.h"
 
 namespace caravan {
@@ -25,6 +28,10 @@ constexpr const char* kExamples = "Examples:";
 // may then never pass, and the end of its last channel waits for ever for threads that never were.
 // So one channel is never used and never ends, and there must be room for a thread after it.
 Status start_grpc() {
+  // Whatever gRPC logs also comes back as a status, which is reported once and in better words.
+  // So its log is off. Set GRPC_VERBOSITY to see it when you debug a connection; the gain was not
+  // measured. No journal entry discusses it.
+  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   [[gnu::used]] static const auto* const idle =
       new auto(grpc::CreateChannel("ipv4:127.0.0.1:1", grpc::InsecureChannelCredentials()));
   try {
@@ -145,6 +152,7 @@ Program::Program()
       .add_option("--etcd", settings_.etcd_urls,
                   "Default: that of `caravan up`, or of operator.toml")
       ->envname("CARAVAN_ETCD")
+      ->transform([](const std::string& urls) { return absl::StrJoin(split_list(urls), ","); })
       // A script's unset variable must not lead it to whichever cluster is the default.
       ->check([](const std::string& urls) { return urls.empty() ? "it is empty" : ""; })
       ->type_name("URL[,URL]")
@@ -152,6 +160,10 @@ Program::Program()
   root_.add_option("--certs", settings_.certs, "The folder of certificates")
       ->envname("CARAVAN_CERTS")
       ->type_name("DIR")
+      ->take_last();
+  root_.add_option("--agent", agent_, "Talk to this one agent, and to no member")
+      ->check([](const std::string& text) { return message_of(Endpoint::parse(text).status()); })
+      ->type_name("IP:PORT")
       ->take_last();
   // This saves the certificates and the cipher. No comparison with and without it is recorded, but
   // the cipher took 0.09 of the destination's 0.50 to 0.62 cores at 1 Gbit/s
@@ -185,6 +197,18 @@ Result<Client> Program::connect() const {
   return connect_with(complete);
 }
 
+Result<LocalClient> Program::connect_to_agent(const std::string& host) const {
+  Settings chosen = settings_;
+  if (chosen.certs.empty() && !chosen.insecure)
+    chosen = settings().value_or(Settings{.certs = "/etc/caravan/certs"});
+  RETURN_IF_ERROR(start_grpc());
+  ASSIGN_OR_RETURN(LocalClient agent, LocalClient::at(agent_, chosen, host));
+  if (host.empty() || !chosen.insecure) return agent;  // Or else its certificate names it.
+  ASSIGN_OR_RETURN(const api::Inspection found, agent.inspect());
+  if (found.host().name() == host) return agent;
+  return invalid("the agent at {} is that of {}, not {}", agent_, found.host().name(), host);
+}
+
 void Program::choose_with(CLI::App& command, Action action) {
   command.callback([this, action = std::move(action)] { chosen_ = action; });
 }
@@ -201,6 +225,11 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
   }
   const CLI::Option& output = *root_.get_option("--output");
   wants_json_ = !output.empty() && output.as<std::string>() == "json";
+  CLI::App& command = chosen_command(root_);
+  const Alternative& other = alternatives_[&command];
+  if (has_agent() && !other.action)
+    return invalid("`{}` needs a member: leave --agent out", path_of_chosen(root_));
+  if (has_agent() || (other.also && other.also(command))) return other.action(command);
   Result<Report> report = chosen_();
   if (!report.ok()) return with_suggestion(report.status(), *this);
   return report;
@@ -249,10 +278,6 @@ void add_help_command(Program& program) {
 }
 
 Result<Client> connect_with(const Settings& settings) {
-  // Whatever gRPC logs also comes back as a status, which is reported once and in better words.
-  // So its log is off. Set GRPC_VERBOSITY to see it when you debug a connection; the gain was not
-  // measured. No journal entry discusses it.
-  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   RETURN_IF_ERROR(start_grpc());
   ASSIGN_OR_RETURN(Client client, Client::connect(settings));
   if (client.security()) std::ranges::for_each(client.security()->warnings(), warn);

@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +17,8 @@
 #include "control/client/client.h"
 
 namespace caravan {
+
+class LocalClient;
 
 enum class Exit {
   kDone = 0,
@@ -47,6 +50,9 @@ class Program {
   const Settings& given_settings() const { return settings_; }
   Result<Settings> settings() const;
   Result<Client> connect() const;
+  // With --agent. If a `host` is named, the agent must be that host's.
+  bool has_agent() const { return !agent_.empty(); }
+  Result<LocalClient> connect_to_agent(const std::string& host = "") const;
   // For a command that prints as it goes.
   bool wants_json() const { return wants_json_; }
 
@@ -70,11 +76,21 @@ class Program {
     return *flags;
   }
 
+  // Gives `command` the action that takes the place of its own with --agent, and `also` otherwise.
+  void with_agent(CLI::App& command, std::function<Result<Report>(CLI::App&)> action,
+                  std::function<bool(CLI::App&)> also = {}) {
+    alternatives_[&command] = {std::move(action), std::move(also)};
+  }
+
   // Parses, acts, and prints the report or the error. Gives the exit code.
   int run(int argc, const char* const* argv);
 
  private:
   using Action = std::function<Result<Report>()>;
+  struct Alternative {
+    std::function<Result<Report>(CLI::App&)> action;
+    std::function<bool(CLI::App&)> also;
+  };
 
   void choose_with(CLI::App& command, Action action);
   Result<Report> parse_and_act(int argc, const char* const* argv);
@@ -82,6 +98,8 @@ class Program {
   CLI::App root_;
   Settings settings_;
   Action chosen_;
+  std::string agent_;
+  std::map<const CLI::App*, Alternative> alternatives_;
   bool wants_json_ = false;
 };
 
@@ -115,11 +133,14 @@ void add_etcd_commands(Program& program);
 void add_events_command(Program& program);
 void add_fleet_commands(Program& program);
 void add_host_commands(Program& program);
+void add_member_commands(Program& program, CLI::App& group);
 void add_migration_commands(Program& program);
 void add_rule_commands(Program& program);  // After the VMs'.
 void add_scenario_commands(Program& program);
 void add_template_commands(Program& program);
 void add_vm_commands(Program& program);
+void add_power_commands(Program& program, CLI::App& group);
+void add_console_command(Program& program, CLI::App& vm_group);
 void add_web_command(Program& program);
 
 }  // namespace caravan

@@ -66,7 +66,10 @@ TEST_F(CommandTest, TurnsMigrationFlagsIntoOptions) {
                           {"no_compression", true},
                           {"no_sharing", true},
                           {"dry_run", false},
-                          {"resume_within_ms", 120'000}}));
+                          {"resume_within_ms", 120'000},
+                          {"deadline", as_json(api::Deadline())},
+                          {"only_link", false},
+                          {"prepare", false}}));
 }
 
 TEST_F(CommandTest, ReportsBadUsageAsOneJsonValue) {

@@ -1,5 +1,6 @@
 #include "cli/config_file.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include <map>
@@ -11,25 +12,37 @@ namespace caravan {
 namespace {
 
 using Values = std::vector<std::string>;
+using Options = std::map<std::string, CLI::Option*>;
 
-std::map<std::string, CLI::Option*> options_by_key(CLI::App& command) {
-  std::map<std::string, CLI::Option*> options;
-  for (CLI::App* const owner : {command.get_parent(), &command}) {
+Options options_by_key(CLI::App& command) {
+  Options options;
+  for (CLI::App* owner = &command; owner != nullptr; owner = owner->get_parent()) {
     for (CLI::Option* const option : owner->get_options()) {
       for (const std::string& flag : option->get_lnames())
-        options[absl::StrReplaceAll(flag, {{"-", "_"}})] = option;
+        options.try_emplace(absl::StrReplaceAll(flag, {{"-", "_"}}), option);
     }
   }
-  for (const char* const key : {"config", "help", "output", "version"}) options.erase(key);
+  for (const char* const key : {"agent", "config", "help", "output", "version"}) options.erase(key);
   return options;
 }
 
-Values read_values(TableReader& file, const std::string& key, const CLI::Option& option) {
+Values read_values(TableReader& file, const std::string& key, const CLI::Option& option,
+                   const Options& options) {
   if (option.get_items_expected_max() == 0) return {file.boolean(key, false) ? "true" : "false"};
-  if (option.get_items_expected_max() == 1) return {file.text(key)};
+  if (option.get_items_expected_max() == 1) {
+    const bool is_list = absl::StrContains(option.get_type_name(), ',');  // Such as URL[,URL].
+    return {is_list ? file.list(key) : file.text(key)};
+  }
   Values pairs;
-  for (const auto& [name, value] : file.texts(key))
+  for (const auto& [name, value] : file.texts(key)) {
+    // A line that is added at the end of the file falls into its last section.
+    if (file.has_section(key) && options.contains(absl::StrReplaceAll(name, {{"-", "_"}}))) {
+      file.check(key, invalid("'{0}' is a setting, but stands under [{1}]: move it above that "
+                              "line, or if it is a {1}, write all of those as {1}.KEY = \"VALUE\"",
+                              name, key));
+    }
     pairs.push_back(fmt::format("{}={}", name, value));
+  }
   return pairs;
 }
 
@@ -40,7 +53,7 @@ void add_config_file(CLI::App& command) {
     const auto options = options_by_key(command);
     const auto read = [&](TableReader& file) {
       for (const auto& [key, option] : options) {
-        const Values values = read_values(file, key, *option);
+        const Values values = read_values(file, key, *option, options);
         if (file.has(key) && option->empty() && !values.empty())
           file.check(key, give(*option, values));
       }

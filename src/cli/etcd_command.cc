@@ -1,86 +1,110 @@
 // caravan etcd.
 
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "base/units.h"
 #include "cli/command.h"
-#include "control/client/certificates.h"
-#include "registry/permissions.h"
+#include "member/client.h"
+#include "member/health.h"
+#include "registry/etcd_store.h"
+#include "registry/generation.h"
 
 namespace caravan {
 namespace {
 
-using Role = Principal::Role;
-
-// This may put in force a revocation that could not reach etcd. It signs no roll, since a copy of
-// the folder may have done so long ago, and the revoked operator may have written a roll since.
-Result<Revocations> publish(const Client& client, const Settings& settings,
-                            const std::filesystem::path& folder) {
-  const bool was_unpublished = has_unpublished(folder);
-  ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, settings.etcd_urls, folder));
-  if (was_unpublished)
-    warn("a roll that a revoked operator was the last to write can now only be cancelled");
-  return list;
-}
-
-Result<std::set<EtcdUser>> users_for(const Client& client, const Settings& settings,
-                                     const std::filesystem::path& folder) {
-  std::set<EtcdUser> users;
-  if (settings.insecure) return users;
-  // The folder may not know of all that has been revoked, and etcd may have lost its list.
-  ASSIGN_OR_RETURN(const Revocations list, publish(client, settings, folder));
-  std::set<Principal> known;
-  ASSIGN_OR_RETURN(const std::vector<Issued> certificates, certificates_in(folder));
-  for (const Issued& issued : certificates) {
-    if (!issued.revoked && (issued.holder.is_person() || issued.holder.role == Role::kHost))
-      known.insert(issued.holder);
-  }
-  ASSIGN_OR_RETURN(const auto issued, etcd_users_in(folder));
-  for (const auto& [user, revoked] : issued) {
-    if (!revoked && known.contains(user.holder)) users.insert(user);
-  }
-  // A host that runs already must not be shut out because its certificate is kept elsewhere.
-  ASSIGN_OR_RETURN(const std::vector<HostEntry> registered, client.registry().hosts());
-  for (const HostEntry& entry : registered) {
-    const Principal host{Role::kHost, entry.record.name()};
-    // Its record may be a revoked person's forgery.
-    const auto is_revoked = [&](const auto& user) {
-      return user.second && user.first.holder.name == host.name;
-    };
-    if (entry.alive && !known.contains(host) && std::ranges::none_of(issued, is_revoked))
-      users.insert(EtcdUser::of(host, list.generation_for(host)));
-  }
-  return users;
-}
-
-Result<Report> secure(const Program& program, const std::filesystem::path& folder) {
+Result<Report> upgrade(const Program& program) {
   ASSIGN_OR_RETURN(const Settings settings, program.settings());
   ASSIGN_OR_RETURN(const Client client, program.connect());
-  const std::filesystem::path directory = folder.empty() ? settings.certs : folder;
-  ASSIGN_OR_RETURN(const std::set<EtcdUser> users, users_for(client, settings, directory));
-  ASSIGN_OR_RETURN(const std::set<Principal> added,
-                   secure_etcd(settings.etcd_urls, client.security(), users));
-  std::set<Principal> holders;
-  for (const EtcdUser& user : users) holders.insert(user.holder);
-  const std::vector<std::string> hosts = hosts_among(holders);
-  const std::vector<std::string> new_hosts = hosts_among(added);
-  if (!added.empty()) record(client, {"admit-to-etcd", describe(added), "", new_hosts});
-  RETURN_IF_ERROR(publish_renewals(client, directory));
-  return Report{Json{{"hosts", hosts}, {"new_hosts", new_hosts}},
-                fmt::format("etcd's access control is on. Hosts admitted: {}, of which new: {}.\n",
-                            hosts.size(), new_hosts.size())};
+  RETURN_IF_ERROR(member::check_may_upgrade(
+      member::survey(absl::StrSplit(settings.etcd_urls, ','), client.security())));
+  ASSIGN_OR_RETURN(const Upgrade done, upgrade_etcd(settings.etcd_urls, client.security()));
+  Report report{Json{{"needed", done.needed}, {"dropped", done.dropped}}};
+  if (done.needed) record(client, {"upgrade-etcd", "the data of release 0.1.0"});
+  for (const std::string& key : done.dropped)
+    report.text += fmt::format("Dropped {}, which has no valid signature.\n", key);
+  if (!done.dropped.empty())
+    report.text += "A VM that was deleted by one of those may come back. Delete it again then.\n";
+  report.text += done.needed ? "etcd's data is open. Next, upgrade each host's agent.\n"
+                             : "etcd's data is open already.\n";
+  return report;
+}
+
+using Names = std::vector<std::string>;
+
+// For programs, and for people.
+std::pair<const char*, const char*> words_for(records::Generation::Cause cause) {
+  switch (cause) {
+    case records::Generation::NEW:
+      return {"new", "with no data"};
+    case records::Generation::UPGRADED:
+      return {"upgraded", "with the data of release 0.1.0"};
+    case records::Generation::ROLLED_BACK:
+      return {"rolled_back", "when a host showed that the members' data had gone back"};
+    default:
+      return {"restored", "with a snapshot or a copy of the data"};
+  }
+}
+
+// A name that is mistaken gives up none of them.
+Status give_up(const Client& client, const Names& hosts) {
+  for (const std::string& host : hosts) {
+    RETURN_IF_ERROR(check_name("host", host));
+    ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(client.store(), host));
+    if (hearing.awaited || hearing.given_up) continue;
+    return error(Code::kNotFound, "host '{}' is not awaited{}; see `caravan etcd recovery`", host,
+                 hearing.spoken ? ", since it has reported" : "");
+  }
+  for (const std::string& host : hosts) {
+    ASSIGN_OR_RETURN(const bool given_up, give_up_host(client.store(), host));
+    if (given_up) record(client, {"give-up", "host " + host, "", {host}});
+  }
+  return ok();
+}
+
+Result<Report> recovery(const Program& program, const Names& to_give_up) {
+  ASSIGN_OR_RETURN(const Client client, program.connect());
+  RETURN_IF_ERROR(give_up(client, to_give_up));
+  ASSIGN_OR_RETURN(const Recovery now, read_recovery(client.store()));
+  const std::string id = fmt::format("{:016x}", now.generation.id());
+  const auto [cause, phrase] = words_for(now.generation.cause());
+  Report report{Json{{"generation", id},
+                     {"cause", cause},
+                     {"began_unix_ms", now.generation.began_unix_ms()},
+                     {"recovering", !now.awaited.empty()},
+                     {"awaited", now.awaited},
+                     {"given_up", now.given_up}},
+                fmt::format("Generation {} began at {}, {}.\n", id,
+                            format_utc(now.generation.began_unix_ms()), phrase)};
+  if (!now.given_up.empty())
+    report.text += fmt::format("Given up: {}.\n", fmt::join(now.given_up, ", "));
+  report.text +=
+      now.awaited.empty()
+          ? "No host is awaited, so no recovery is on.\n"
+          : fmt::format(
+                "A recovery is on, and awaits: {}.\nStart their agents. If one is gone for good, "
+                "run `caravan etcd recovery --give-up HOST`.\n",
+                fmt::join(now.awaited, ", "));
+  return report;
 }
 
 }  // namespace
 
 void add_etcd_commands(Program& program) {
-  CLI::App& group = add_group(program.root(), "etcd", "Set up the cluster's etcd");
-  // Access control limits what each certificate may do in etcd, though on Debian's etcd a host can
-  // still write any key. The gain was not measured. It is off until this is run, because that is
-  // how etcd starts. Turn it on for every real fleet. See journal/etcd-access.md.
-  CLI::App& command = add_command(
-      group, "secure", "Turn on access control, and admit all who have a certificate in a folder",
-      "caravan etcd secure --certs ./certs --etcd https://192.0.2.1:2379");
-  std::string& folder = program.on<std::string>(
-      command, [&](const std::string& given) { return secure(program, given); });
-  command.add_option("dir", folder, "The folder that `caravan certs init` made (default: --certs)");
+  CLI::App& group = add_group(program.root(), "etcd", "Run and look after the members of etcd");
+  add_member_commands(program, group);
+  CLI::App& recovering =
+      add_command(group, "recovery", "Show which hosts are awaited since etcd lost data",
+                  "caravan etcd recovery\ncaravan etcd recovery --give-up b");
+  Names& gone =
+      program.on<Names>(recovering, [&](const Names& hosts) { return recovery(program, hosts); });
+  recovering.add_option("--give-up", gone, "Stop waiting for hosts that are gone for good")
+      ->type_name("HOST")
+      ->delimiter(',');
+  program.on<bool>(
+      add_command(group, "upgrade", "Check the data of release 0.1.0, and open it",
+                  "caravan etcd upgrade --certs ./certs --etcd https://192.0.2.1:2379"),
+      [&](bool) { return upgrade(program); });
 }
 
 }  // namespace caravan

@@ -1,5 +1,6 @@
 #include "cli/flags.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 #include "base/ids.h"
@@ -22,7 +23,11 @@ Status give(CLI::Option& option, const std::vector<std::string>& values) {
 }
 
 CLI::Validator valid_name(const std::string& kind) {
-  return {[kind](const std::string& name) { return message_of(check_name(kind, name)); }, "", kind};
+  const auto check = [kind](std::string& name) {
+    absl::StripAsciiWhitespace(&name);
+    return message_of(check_name(kind, name));
+  };
+  return {check, "", kind};
 }
 
 Status parse_label(const std::string& pair, std::map<std::string, std::string>& labels) {

@@ -36,11 +36,12 @@ CLI::Option* add_parsed(CLI::App& command, const std::string& flag, const std::s
 }
 
 // An option or positional that takes one name, or several. `kind` is "host", "VM" and so on.
+// Spaces around a name are dropped, as after a comma.
 CLI::Validator valid_name(const std::string& kind);
 template <typename Target>
 CLI::Option* add_name(CLI::App& command, const std::string& flag, const std::string& kind,
                       Target& target, const std::string& help) {
-  return command.add_option(flag, target, help)->check(valid_name(kind))->type_name("NAME");
+  return command.add_option(flag, target, help)->transform(valid_name(kind))->type_name("NAME");
 }
 
 // Adds a KEY=VALUE to `labels`.

@@ -1,5 +1,7 @@
 // caravan fleet.
 
+#include "cli/fleet_commands.h"
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <unistd.h>
@@ -16,13 +18,14 @@
 #include "cli/roll_flags.h"
 #include "cli/table.h"
 #include "control/client/short_ids.h"
-#include "control/fleet/footprints.h"
 #include "control/fleet/forecast.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/launch.h"
 #include "control/fleet/roll_store.h"
 #include "control/fleet/rule_store.h"
 #include "control/fleet/runner.h"
+#include "control/fleet/site.h"
+#include "registry/access.h"
 
 namespace caravan {
 namespace {
@@ -41,6 +44,7 @@ struct SteerFlags {
   std::string id;  // Empty leaves the choice to `choose`.
   Names hosts;
   bool detach = false;
+  api::RollOptions restart;  // What `resume` has been told of the hook.
 };
 
 struct ListFlags {
@@ -51,9 +55,13 @@ std::atomic<bool> leaving = false;
 
 Report report(const Roll& roll) { return {as_json(roll), format_details(roll)}; }
 
+Report report(const api::RollForecast& plan) {
+  return {as_json(plan), format_details(plan), is_futile(plan) ? Exit::kRefused : Exit::kDone};
+}
+
 // Succeeds if the roll ends as `hoped`. A second signal ends the process at once.
 Result<Report> run(const Client& client, const Roll& roll, std::optional<std::string> hook,
-                   Roll::State hoped, const Names& remarks = {}, bool is_new = false) {
+                   Roll::State hoped, const Names& remarks = {}) {
   on_interrupt([](int signal) {
     leaving = true;
     std::signal(signal, SIG_DFL);
@@ -63,8 +71,15 @@ Result<Report> run(const Client& client, const Roll& roll, std::optional<std::st
   log.count(roll);
   log.say(roll.id(), enum_name(roll.state()));
   for (const std::string& remark : remarks) log.say(roll.id(), remark);
-  ASSIGN_OR_RETURN(const Roll last,
-                   run_roll(client, {roll, std::move(hook), leaving, log, is_new}));
+  Result<Roll> ended = run_roll(client, {roll, std::move(hook), leaving, log});
+  if (absl::IsNotFound(ended.status()) &&
+      absl::IsNotFound(read_roll_head(client.store(), roll.id()).status())) {
+    return error(Code::kDataLoss,
+                 "etcd no longer has roll {}, as after a restore; see `caravan etcd recovery`, and "
+                 "then start it again or lift its cordons",
+                 roll.id());
+  }
+  ASSIGN_OR_RETURN(const Roll last, std::move(ended));
   return Report{as_json(last), format_details(last),
                 last.state() == hoped ? Exit::kDone : Exit::kFailed};
 }
@@ -81,37 +96,25 @@ Result<Report> take_over(const Client& client, const Roll& found, RollFlags& fla
   return run(client, roll, ordered.exec(), Roll::DONE, changes);
 }
 
-// What the same command would do without --dry-run, which is to take that roll over.
-Result<Report> plan_takeover(const Client& client, const std::string& id, StartFlags& flags) {
-  ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client, id));
-  RETURN_IF_ERROR(check_vouched(stored));
-  Roll& roll = stored.roll;
-  *roll.mutable_options() = flags.options.over(roll.options());
-  std::map<std::string, std::string> lodgings;
-  for (const api::RollHost& host : roll.hosts()) {
-    if (host.lodgers().empty()) continue;
-    const Result<records::Vm> vm = client.registry().vm(host.lodgers(0));
-    if (vm.ok()) lodgings[host.name()] = vm->host();
-  }
-  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, /*live=*/true));
-  ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
-  Footprints footprints;
-  footprints.survey(client, roll, fleet);
-  const api::RollForecast plan = forecast_rest(roll, footprints.applied_to(fleet), rules,
-                                               flags.service_time, lodgings, unix_ms());
-  Json json = as_json(plan);
-  json["takes_over"] = id;
-  return Report{json,
-                fmt::format("This would take over roll {}, which is {}. If that goes on:\n\n{}", id,
-                            enum_name(roll.state()), format_details(plan))};
+Surveyor surveyor(const Client& client) {
+  return [&](Fleet& fleet, const Names& hosts) { return survey_hosts(client, fleet, hosts); };
 }
 
-bool agrees_to(const std::string& question) {
-  tell(question + " [y/N] ");
-  std::string answer;
-  std::getline(std::cin, answer);
-  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
-  return answer == "y" || answer == "yes";
+// What the same command would do without --dry-run, which is to take that roll over.
+Result<Report> plan_takeover(const Client& client, const std::string& id, StartFlags& flags) {
+  ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client.store(), id));
+  Roll& roll = stored.roll;
+  *roll.mutable_options() = flags.options.over(roll.options());
+  RETURN_IF_ERROR(check_restart_is_stated(roll.options()));
+  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, selector_of(roll.options())));
+  ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client, fleet));
+  const api::RollForecast plan = forecast_rest(roll, with_live_figures(client, fleet), rules,
+                                               flags.service_time, surveyor(client), unix_ms());
+  Report rest = report(plan);
+  (*rest.json)["takes_over"] = id;
+  rest.text = fmt::format("This would take over roll {}, which is {}. If that goes on:\n\n{}", id,
+                          enum_name(roll.state()), rest.text);
+  return rest;
 }
 
 Result<Report> roll(const Client& client, StartFlags& flags) {
@@ -119,23 +122,22 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
   ASSIGN_OR_RETURN(const std::optional<Roll> same, find_same_roll(client.store(), wanted));
   if (same && flags.dry_run) return plan_takeover(client, same->id(), flags);
   if (same) return take_over(client, *same, flags.options);
+  RETURN_IF_ERROR(check_restart_is_stated(wanted));
 
   const bool asks = !flags.dry_run && !flags.yes && ::isatty(STDIN_FILENO) != 0;
-  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, /*live=*/flags.dry_run || asks));
+  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, selector_of(wanted)));
   const std::string id = fmt::format("r-{:08x}", fresh_seed() >> 32);
   ASSIGN_OR_RETURN(Roll roll, make_roll(id, wanted, fleet, unix_ms()));
   *roll.mutable_options() = flags.options.over_defaults(roll.hosts_size());
   if (flags.dry_run || asks) {
-    ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
-    Footprints footprints;
-    footprints.survey(client, roll, fleet);
-    const api::RollForecast plan =
-        forecast(roll, footprints.applied_to(fleet), rules, flags.service_time);
+    ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client, fleet));
+    const api::RollForecast plan = forecast(roll, with_live_figures(client, fleet), rules,
+                                            flags.service_time, surveyor(client));
     const Status allowed = check_sites_are_free(client.store(), roll);
     if (flags.dry_run) {
       if (!allowed.ok())
         tell(fmt::format("caravan: it could not start now: {}\n", message_of(allowed)));
-      return Report{as_json(plan), format_details(plan)};
+      return report(plan);
     }
     RETURN_IF_ERROR(allowed);
     tell(format_details(plan));
@@ -145,7 +147,7 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
   ASSIGN_OR_RETURN(roll, start_roll(client, roll));
   if (roll.id() != id) return take_over(client, roll, flags.options);
   record(client, {"roll", fmt::format("roll {}, of {}", id, count_of(roll.hosts_size(), "host"))});
-  return run(client, roll, wanted.exec(), Roll::DONE, {}, /*is_new=*/true);
+  return run(client, roll, wanted.exec(), Roll::DONE);
 }
 
 // Those that are open, or else the latest.
@@ -227,18 +229,28 @@ Result<Report> pause(const Client& client, const SteerFlags& flags) {
   return report(roll);
 }
 
+Status prepare_to_run(const Client& client, const SteerFlags& flags, Roll& roll) {
+  if (roll.seal() != seal_of(roll, client.security())) {
+    return error(
+        Code::kPermissionDenied,
+        "roll {0} was not stored with this operator's key, so its hook is not trusted; use "
+        "`caravan fleet resume {0} --detach`, then `caravan fleet roll` with its selector and "
+        "hook",
+        roll.id());
+  }
+  if (flags.restart.expect_restart() || flags.restart.no_restart()) {
+    roll.mutable_options()->set_expect_restart(flags.restart.expect_restart());
+    roll.mutable_options()->set_no_restart(flags.restart.no_restart());
+    roll.set_seal(seal_of(roll, client.security()));
+  }
+  return check_restart_is_stated(roll.options());
+}
+
 Result<Report> resume(const Client& client, const SteerFlags& flags) {
-  ASSIGN_OR_RETURN(
-      const Roll roll, change(client, flags, "resume", [&](Roll& stored) {
-        if (flags.detach || stored.seal() == seal_of(stored, client.security()))
-          return resume_roll(stored);
-        return error(
-            Code::kPermissionDenied,
-            "roll {0} was not stored with this operator's key, so its hook is not trusted; use "
-            "`caravan fleet resume {0} --detach`, then `caravan fleet roll` with its selector and "
-            "hook",
-            stored.id());
-      }));
+  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "resume", [&](Roll& stored) {
+                     RETURN_IF_ERROR(resume_roll(stored));
+                     return flags.detach ? ok() : prepare_to_run(client, flags, stored);
+                   }));
   if (flags.detach) return report(roll);
   return run(client, roll, roll.options().exec(), Roll::DONE);
 }
@@ -250,25 +262,45 @@ Result<Report> cancel(const Client& client, const SteerFlags& flags) {
   return run(client, roll, std::nullopt, Roll::CANCELLED);
 }
 
-Result<Report> retry(const Client& client, const SteerFlags& flags) {
-  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "retry", [&](Roll& stored) {
-                     return retry_hosts(stored, flags.hosts, unix_ms());
-                   }));
+// A batch at a time, so that no write grows with the fleet. A wrong name stops the first.
+Result<Report> change_hosts(const Client& client, const SteerFlags& flags, const std::string& verb,
+                            const std::function<Status(Roll&, const Names&)>& order) {
+  ASSIGN_OR_RETURN(const std::string id, choose(client.store(), flags));
+  ASSIGN_OR_RETURN(const StoredRoll stored, read_roll(client.store(), id));
+  Roll roll = stored.roll;
+  RETURN_IF_ERROR(order(roll, flags.hosts));
+  Names changed;
+  for (int i = 0; i < roll.hosts_size(); ++i) {
+    if (roll.hosts(i).step() != stored.roll.hosts(i).step())
+      changed.push_back(roll.hosts(i).name());
+  }
+  auto batches = batches_of<std::string>(changed, kMostIdleChanges);
+  if (batches.empty()) batches.emplace_back();
+  for (const auto some : batches) {
+    ASSIGN_OR_RETURN(roll, change_roll(client, id, [&](Roll& now) {
+                       return order(now, Names(some.begin(), some.end()));
+                     }));
+  }
+  record(client, {verb + "-roll", "roll " + id, "", flags.hosts});
   return report(roll);
 }
 
+Result<Report> retry(const Client& client, const SteerFlags& flags) {
+  return change_hosts(client, flags, "retry", [](Roll& roll, const Names& hosts) {
+    return retry_hosts(roll, hosts, unix_ms());
+  });
+}
+
 Result<Report> take_as_done(const Client& client, const SteerFlags& flags) {
-  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "accept", [&](Roll& stored) {
-                     return accept_hosts(stored, flags.hosts);
-                   }));
-  return report(roll);
+  return change_hosts(client, flags, "accept", accept_hosts);
 }
 
 void add_roll(Program& program, CLI::App& group) {
   CLI::App& command = add_command(
       group, "roll", "Cordon, drain, service and uncordon every host; or take such a roll over",
       "caravan fleet roll --max-parallel 20 --dry-run --service-time 5m\n"
-      "caravan fleet roll --selector site=oslo --window 22:00-06:00 --exec 'ssh \"$1\" ./patch'");
+      "caravan fleet roll --selector site=oslo --window 22:00-06:00 --no-restart --exec ./patch\n"
+      "caravan fleet roll --expect-restart --exec 'ssh \"$1\" shutdown -r +1'");
   StartFlags& flags = program.on<StartFlags>(command, roll);
   flags.options.add_to(command);
   // This foretells a roll: for 1,000 hosts it took 0.09 s, and said 97 to 98 s for rolls of 94 to
@@ -287,9 +319,19 @@ void add_roll(Program& program, CLI::App& group) {
 
 }  // namespace
 
+bool agrees_to(const std::string& question) {
+  tell(question + " [y/N] ");
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  return answer == "y" || answer == "yes";
+}
+
 void add_fleet_commands(Program& program) {
-  CLI::App& group = add_group(program.root(), "fleet", "Service many hosts, a few at a time");
+  CLI::App& group =
+      add_group(program.root(), "fleet", "Service many hosts in turn, or even them out");
   add_roll(program, group);
+  add_rebalance(program, group);
   CLI::App& listing = add_command(group, "list", "List rolls, oldest first", "caravan fleet list");
   add_count(listing, "--limit", program.on<ListFlags>(listing, list).limit, 1,
             "The newest so many, and any that have not ended (default: 20)");
@@ -307,7 +349,10 @@ void add_fleet_commands(Program& program) {
   // This returns at once; the gain was not measured. It is off because a roll stands still without
   // a runner. Turn it on if another process runs the roll. journal/fleet.md explains runners, but
   // not this flag.
-  resuming->add_flag("--detach", resumed->detach, "Leave the running to others");
+  CLI::Option* const detach =
+      resuming->add_flag("--detach", resumed->detach, "Leave the running to others");
+  add_restart_flags(*resuming, resumed->restart);
+  detach->excludes("--expect-restart", "--no-restart");
   add("cancel", cancel, "Abort its drains, and wait for hosts being serviced");
 
   const auto add_for_hosts = [&](const char* name, auto action, const char* summary,

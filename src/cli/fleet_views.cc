@@ -7,6 +7,7 @@
 #include "base/json/json.h"
 #include "base/units.h"
 #include "cli/table.h"
+#include "control/fleet/forecast.h"
 #include "control/fleet/roll.h"
 #include "control/fleet/roll_log.h"
 
@@ -26,7 +27,8 @@ std::string format_first(std::vector<Row> rows) {
 std::string advice_on(const api::Roll& roll) {
   std::string advice;
   for (const api::RollHost& host : roll.hosts()) {
-    if (is_over(roll) && host.has_lodgers() && host.step() == api::RollHost::DONE) {
+    if (is_over(roll) && host.has_lodgers() &&
+        (host.step() == api::RollHost::DONE || !host.split().empty())) {
       advice += fmt::format("For want of a spare, these were put with another host's VMs: {}.\n",
                             absl::StrJoin(host.lodgers(), " "));
     }
@@ -82,9 +84,12 @@ std::string format_window(const api::Roll& roll) {
 std::string format_details(const api::Placement& placement) {
   std::vector<Row> candidates = {{"CANDIDATE", "FITS", "NEEDS", "HAS ALREADY", "FREE", "WHY"}};
   for (const api::Placement::Candidate& host : placement.candidates()) {
-    candidates.push_back({host.host(), host.fits() ? "yes" : "no", format_bytes(host.need_bytes()),
-                          format_bytes(host.linked_bytes()), format_bytes(host.free_bytes()),
-                          host.reason()});
+    candidates.push_back({host.host(),
+                          !host.fits()   ? "no"
+                          : host.tight() ? "tightly"
+                                         : "yes",
+                          format_bytes(host.need_bytes()), format_bytes(host.linked_bytes()),
+                          format_bytes(host.free_bytes()), host.reason()});
   }
   std::vector<Row> groups = {{"SPLIT TO", "NEEDS", "VMS"}};
   for (const api::Placement::Group& group : placement.split()) {
@@ -98,9 +103,10 @@ std::string format_details(const api::Roll& roll) {
   std::vector<Row> hosts = {{"HOST", "STEP", "TO", "NOTE"}};
   for (const api::RollHost& host : roll.hosts()) {
     if (!is_under_way(host) && host.reason().empty()) continue;
-    hosts.push_back({host.name(), enum_name(host.step()),
-                     host.step() == api::RollHost::REFILLING ? "" : host.destination(),
-                     host.reason()});
+    hosts.push_back(
+        {host.name(), enum_name(host.step()),
+         host.step() == api::RollHost::REFILLING ? "" : absl::StrJoin(destinations_of(host), ","),
+         host.reason()});
   }
   // Those in trouble come first, or many drains would push them off the table.
   std::stable_partition(hosts.begin(), hosts.end(),
@@ -169,8 +175,10 @@ std::string format_details(const api::RollForecast& forecast) {
     Row moves;
     for (int i = 0; i < std::min(wave.moves_size(), kMovesShown); ++i) {
       const api::RollForecast::Move& move = wave.moves(i);
-      moves.push_back((move.refill() ? "part of " : "") + move.host() +
-                      (move.destination().empty() ? " (empty)" : " to " + move.destination()));
+      moves.push_back((move.refill() || !move.vms().empty() ? "part of " : "") + move.host() +
+                      (move.to_disk()               ? " to its disk"
+                       : move.destination().empty() ? " (empty)"
+                                                    : " to " + move.destination()));
     }
     if (wave.moves_size() > kMovesShown) moves.emplace_back("...");
     waves.push_back({std::to_string(waves.size()),
@@ -185,11 +193,35 @@ std::string format_details(const api::RollForecast& forecast) {
                                     forecast.vms_moved_again())},
       {"most on a host", fmt::format("{} now, and {} afterwards", forecast.most_vms_before(),
                                      forecast.most_vms_after())}};
+  if (is_futile(forecast)) rows.clear();
+  std::set<std::string> tight;
+  for (const api::RollForecast::Wave& wave : forecast.waves()) {
+    for (const api::RollForecast::Move& move : wave.moves()) {
+      if (move.tight()) tight.insert(move.destination());
+    }
+  }
+  if (!tight.empty()) rows.push_back({"a tight fit on", absl::StrJoin(tight, " ")});
+  if (!forecast.not_refilled().empty()) {
+    rows.push_back(
+        {"no host would be left for the VMs of", absl::StrJoin(forecast.not_refilled(), " ")});
+  }
   if (!forecast.skipped().empty())
     rows.push_back({"a rule keeps a VM on", absl::StrJoin(forecast.skipped(), " ")});
   if (!forecast.stranded().empty())
-    rows.push_back({"no room, or unreachable", absl::StrJoin(forecast.stranded(), " ")});
-  return format_first(std::move(waves)) + format_table(rows);
+    rows.push_back({"no destination, unreachable, or of another release",
+                    absl::StrJoin(forecast.stranded(), " ")});
+  std::string text = format_first(std::move(waves)) + format_table(rows);
+  if (const int left = forecast.stranded_size() + forecast.skipped_size(); left > 0) {
+    text += is_futile(forecast)
+                ? "It can service no host.\n"
+                : fmt::format("It would leave {} unserviced, and exit with code 1.\n",
+                              count_of(left, "host"));
+  }
+  if (!forecast.stranded().empty()) {
+    text += fmt::format("`caravan drain {} --dry-run` says what is in its way.\n",
+                        forecast.stranded(0));
+  }
+  return text;
 }
 
 std::string format_remains(const std::string& source, const Remains& remains) {

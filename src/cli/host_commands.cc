@@ -7,19 +7,32 @@
 #include "cli/views.h"
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
+#include "control/client/release.h"
 #include "control/client/retirement.h"
 #include "control/fleet/cordon.h"
+#include "control/fleet/site.h"
 
 namespace caravan {
 namespace {
 
-Result<Report> list(const Client& client, const HostFilter& filter) {
+void warn_of_other_releases(const std::vector<api::Host>& hosts) {
+  std::map<std::string, std::vector<std::string>> by_version;
+  for (const api::Host& host : hosts) {
+    if (!check_same_api(host.name(), host.version()).ok())
+      by_version[host.version()].push_back(host.name());
+  }
+  for (const auto& [version, names] : by_version)
+    warn(message_of(check_same_api(absl::StrJoin(names, ", "), version)));
+}
+
+Result<Report> list(const Client& client, const HostFilter& filter, bool json) {
   ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client, filter));
   std::set<std::string> warnings;  // Every host has the same one of the authority, or of etcd.
   for (const api::Host& host : hosts)
     warnings.insert(host.certificate_warnings().begin(), host.certificate_warnings().end());
   std::ranges::for_each(warnings, warn);
-  return Report{as_json(hosts), format_list(hosts)};
+  warn_of_other_releases(hosts);
+  return json ? Report{as_json(hosts)} : Report{.text = format_list(hosts)};
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
@@ -44,16 +57,20 @@ Result<Report> check(const Client& client, const std::string& name) {
 
 struct CordonFlags {
   std::vector<std::string> names;
+  Selector selector;
   std::string reason;
 };
 
-// The JSON is one host for one name, and an array for several.
+// The JSON is one host for one name, and an array for several or for a selector.
 template <bool kCordoned>
-Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
+Result<Report> set_cordon(const Client& client, CordonFlags flags) {
   Registry& registry = client.registry();
-  for (const std::string& name : flags.names) {
-    RETURN_IF_ERROR(registry.host(name).status());
-    if (!kCordoned) RETURN_IF_ERROR(check_not_held(client.store(), name));
+  const bool one = flags.names.size() == 1;
+  ASSIGN_OR_RETURN(const auto picked,
+                   pick_hosts(client, std::exchange(flags.names, {}), flags.selector));
+  for (const api::Host& host : picked) {
+    flags.names.push_back(host.name());
+    if (!kCordoned) RETURN_IF_ERROR(check_not_held(client.store(), host.name()));
   }
   Report report;
   Deed deed{kCordoned ? "cordon" : "uncordon", flags.reason};
@@ -67,12 +84,17 @@ Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
   if (!deed.hosts.empty()) record(client, deed);
   if (!set.ok()) tell(report.text);
   RETURN_IF_ERROR(set);
+  const auto show = [&](const std::string& name) {
+    const Result<api::Host> host = show_host(client, name);
+    if (!kCordoned && host.ok() && host->state() == api::Host::READY)
+      client.agent(*host).set_deadline({}).IgnoreError();  // Its refusals name this command.
+    return host;
+  };
   std::vector<api::Host> hosts;
-  for (const Result<api::Host>& host :
-       map_in_parallel(flags.names, [&](const auto& name) { return show_host(client, name); })) {
+  for (const Result<api::Host>& host : map_in_parallel(flags.names, show)) {
     ASSIGN_OR_RETURN(hosts.emplace_back(), host);
   }
-  report.json = hosts.size() == 1 ? as_json(hosts.front()) : as_json(hosts);
+  report.json = one ? as_json(hosts.front()) : as_json(hosts);
   return report;
 }
 
@@ -87,16 +109,20 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
   if (!lost.vms.empty()) text += fmt::format("VMs given up: {}\n", absl::StrJoin(lost.vms, ", "));
   if (!lost.templates.empty())
     text += fmt::format("Last copies given up: {}\n", absl::StrJoin(lost.templates, ", "));
+  if (lost.may_be_more)
+    text += "It had not reported since etcd lost data, and may have had more.\n";
   record(client, {"delete-host", text.substr(0, text.size() - 1), "", {flags.name}});
-  return Report{
-      Json{{"deleted", flags.name}, {"lost_vms", lost.vms}, {"lost_templates", lost.templates}},
-      text};
+  text += "If an agent starts under that name, the host is cordoned until you uncordon it.\n";
+  Json json{{"deleted", flags.name}, {"lost_vms", lost.vms}, {"lost_templates", lost.templates}};
+  if (lost.may_be_more) json["may_have_had_more"] = true;
+  return Report{json, text};
 }
 
 void add_cordon_and_uncordon(Program& program, CLI::App& group) {
   const auto bind = [&](CLI::App& command, auto action) -> CordonFlags& {
     CordonFlags& flags = program.on<CordonFlags>(command, action);
-    add_name(command, "hosts", "host", flags.names, "The hosts")->required();
+    add_labels(command, "--selector", flags.selector, "All hosts with this label");
+    add_name(command, "hosts", "host", flags.names, "The hosts")->excludes("--selector");
     return flags;
   };
   CLI::App& cordon = add_command(group, "cordon", "Let no more VMs onto hosts",
@@ -125,7 +151,10 @@ void add_host_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "host", "See, check, cordon and retire hosts");
   CLI::App& listing = add_command(group, "list", "List the hosts and their memory",
                                   "caravan host list --selector site=oslo");
-  HostFilter& filter = program.on<HostFilter>(listing, list);
+  HostFilter& filter =
+      program.on<HostFilter>(listing, [&](const Client& client, const HostFilter& given) {
+        return list(client, given, program.wants_json());
+      });
   add_labels(listing, "--selector", filter.selector, "Only hosts with this label");
   add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
   // This gives fresh figures in place of ones up to 10 s old; the gain was not measured. It is off

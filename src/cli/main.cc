@@ -7,12 +7,11 @@
 #include <cstdlib>
 #include <string_view>
 
-#ifdef __SANITIZE_ADDRESS__
-#include <sanitizer/lsan_interface.h>
-#endif
-
+#include "base/exit.h"
 #include "cli/command.h"
-#include "hypervisor/simulated/sweeper.h"
+#include "cli/joining.h"
+#include "cli/local_commands.h"
+#include "hypervisor/process/sweeper.h"
 
 namespace {
 
@@ -34,6 +33,8 @@ int run(int argc, char** argv) {
   caravan::Program program;
   add_cluster_commands(program);
   add_certs_commands(program);
+  add_token_commands(program);
+  add_join_command(program);
   add_etcd_commands(program);
   add_agent_command(program);
   add_host_commands(program);
@@ -41,6 +42,7 @@ int run(int argc, char** argv) {
   add_vm_commands(program);
   add_scenario_commands(program);
   add_migration_commands(program);
+  add_local_commands(program);
   add_rule_commands(program);
   add_fleet_commands(program);
   add_events_command(program);
@@ -53,15 +55,8 @@ int run(int argc, char** argv) {
 
 }  // namespace
 
-// Threads of gRPC may still be in a handshake with a slow host, so the exit handlers must not run:
-// OpenSSL's would free what those threads use.
 int main(int argc, char** argv) {
   // If our parent ignored it, the kernel would reap our children before we saw how they ended.
   std::signal(SIGCHLD, SIG_DFL);
-  const int code = run(argc, argv);
-  std::fflush(nullptr);
-#ifdef __SANITIZE_ADDRESS__
-  __lsan_do_leak_check();
-#endif
-  std::_Exit(code);
+  caravan::exit_without_handlers(run(argc, argv));
 }

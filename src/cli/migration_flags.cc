@@ -45,7 +45,7 @@ Options::Mode mode_named(const std::string& name) {
 void add_bandwidth_flag(CLI::App& command, const std::function<void(uint64_t)>& set) {
   // A limit leaves the rest of the link to others. With 500mbit the kernel counted 502 Mbit/s
   // (journal/figures.md), but what others gain was not measured. It is off because it slows the
-  // copy: half the link took 2.0 times the floor (bench/README.md). Turn it on if the link is
+  // copy: half the link took 2.0 times the floor (journal/figures.md). Turn it on if the link is
   // shared or metered.
   add_amount(command, "--bandwidth", "RATE", parse_bits_per_s, set,
              "Send no faster than this, such as 500mbit");
@@ -58,7 +58,7 @@ void add_max_stall_flag(CLI::App& command, const std::function<void(uint64_t)>& 
 
 void add_migration_flags(CLI::App& command, Options& options) {
   // The fixed modes are off because auto chooses by what the VMs write. See journal/relay.md, and
-  // bench/README.md for these figures, which are of lumenfield.
+  // journal/figures.md for these figures, which are of lumenfield.
   // - precopy cuts the p99 reply from 5.0-5.7 ms to 1.5-1.8, but takes 1.17-1.19 times the floor
   //   against 1.03. Turn it on if replies matter more than the drain's time.
   // - postcopy frees the source's processors at once, a gain that was not measured, but the worst
@@ -69,9 +69,9 @@ void add_migration_flags(CLI::App& command, Options& options) {
       [&](const std::string& mode) { options.set_mode(mode_named(mode)); },
       "When VMs are handed over (default: auto)");
   // With `each`, a failure keeps what has moved, and loans are short: lumenfield's worst stall was
-  // 12-20 ms against 21-28, at 1.07-1.09 times the floor against 1.03 (bench/README.md). It is off
-  // because a failure parts the group, which loses for good what it shared outside templates. Turn
-  // it on if the link may not last the drain, or the source needs its memory back early. See
+  // 12-20 ms against 21-28, at 1.07-1.09 times the floor against 1.03 (journal/figures.md). It is
+  // off because a failure parts the group, which loses for good what it shared outside templates.
+  // Turn it on if the link may not last the drain, or the source needs its memory back early. See
   // journal/commit-each.md.
   add_choice(
       command, "--commit", {"group", "each"},
@@ -80,8 +80,8 @@ void add_migration_flags(CLI::App& command, Options& options) {
   add_bandwidth_flag(command, [&](uint64_t rate) { options.set_bandwidth_bits_per_s(rate); });
   add_max_stall_flag(command, [&](uint64_t stall) { options.set_max_stall_us(stall); });
   // This bounds a drain's time; the gain was not measured. It is off because it throws away a slow
-  // drain that would have committed. Turn it on when there is a deadline. No journal entry weighs
-  // the flag, but journal/endings.md says how drains end without it.
+  // drain that would have committed. Turn it on if no move is better than a late one. No journal
+  // entry weighs the flag, but journal/endings.md says how drains end without it.
   add_amount(
       command, "--timeout", "TIME", parse_in<std::chrono::milliseconds>,
       [&](uint64_t timeout) { options.set_timeout_ms(timeout); },
@@ -111,6 +111,28 @@ void add_migration_flags(CLI::App& command, Options& options) {
   command.add_flag_callback(
       "--no-sharing", [&] { options.set_no_sharing(true); },
       "Copy every page on its own, for comparison");
+}
+
+// With its source killed at half its floor, lumenfield saves 21 of 40 VMs by this, and none
+// without. It is off because a failure then parts the group, and VMs are promised only 80% of their
+// work. Turn it on when the host is about to be taken away. See journal/deadline.md.
+void add_deadline_flag(CLI::App& command, Options& options, const std::string& help) {
+  const auto set = [&](uint64_t within) {
+    if (command.count("--commit") > 0 && !options.commit_each())
+      reject_unless_ok("--deadline",
+                       invalid("its VMs commit as they arrive: leave --commit group out"));
+    options.set_commit_each(true);
+    options.mutable_deadline()->set_within_ms(within);
+  };
+  add_amount(command, "--deadline", "TIME", parse_in<std::chrono::milliseconds>, set, help);
+}
+
+// With this, lumenfield drained in 0.03 times its floor, against 1.03. It is off because it
+// moves no VM, and uses the link and a neighbour's spare memory for as long as it stands. Turn it
+// on before a window, or on a host that may be taken away. See journal/prepared-copy.md.
+CLI::Option* add_prepare_flag(CLI::App& command, const std::function<void()>& set,
+                              const std::string& help) {
+  return command.add_flag_callback("--prepare", set, help);
 }
 
 }  // namespace caravan

@@ -8,7 +8,10 @@
 
 #include "base/json/json.h"
 #include "base/units.h"
+#include "cli/deadline_views.h"
+#include "cli/prepared_views.h"
 #include "cli/table.h"
+#include "cli/timeline_view.h"
 #include "control/client/unsettled.h"
 #include "registry/registry.h"
 
@@ -146,9 +149,11 @@ std::string format_fit(const Migration& status) {
 }
 
 std::string format_abort(const Migration& status) {
+  const bool certain = status.resolved_vms().empty() && status.quarantined_vms().empty();
   const std::string whereabouts =
       status.committed_vms().empty()
-          ? "No VM has left " + status.source()
+          ? certain ? "No VM has left " + status.source()
+                    : "No VM is known to have left " + status.source()
           : fmt::format("These have moved to {}: {}", status.destination(),
                         absl::StrJoin(status.committed_vms(), ", "));
   return fmt::format("Aborted{}: {}.\n{}.\n",
@@ -157,8 +162,9 @@ std::string format_abort(const Migration& status) {
 }
 
 std::string format_unsettled(const Migration& status) {
-  const bool stands =
-      status.state() == Migration::UNCONFIRMED || status.state() == Migration::SUSPENDED;
+  const bool stands = status.state() == Migration::UNCONFIRMED ||
+                      status.state() == Migration::SUSPENDED ||
+                      status.state() == Migration::UNKNOWN;
   std::string text =
       fmt::format("Migration {} {}: {}.\n", status.id(),
                   stands ? "is " + enum_name(status.state()) : "goes on", route_of(status));
@@ -185,6 +191,8 @@ std::string format_list(const std::vector<Migration>& migrations) {
 }
 
 std::string format_details(const Migration& status) {
+  const std::string timeline = format_timeline(status.timeline());
+  if (status.prepares()) return format_prepared_details(status, start_of(status)) + timeline;
   std::vector<Row> rows = {
       {"id", status.id()},
       {"state", enum_name(status.state()) + (status.in_doubt() ? ", in doubt" : "")},
@@ -196,6 +204,10 @@ std::string format_details(const Migration& status) {
       {"VMs", absl::StrJoin(status.vms(), " ")},
       {"arrived",
        status.state() == Migration::COMMITTED ? "" : absl::StrJoin(status.committed_vms(), " ")},
+      {"deadline", format_deadline(status)},
+      {"in time", absl::StrJoin(status.vms_in_time(), " ")},
+      {"late", absl::StrJoin(status.vms_late(), " ")},
+      {"no place for", absl::StrJoin(status.vms_refused(), " ")},
       {"mode", enum_name(status.mode())},
       {"strategy", status.strategy()},
       {"started", fmt::format("{} by {}", start_of(status), status.started_by())}};
@@ -221,11 +233,13 @@ std::string format_details(const Migration& status) {
     rows.push_back({"figures", absence_of_figures(status)});
   }
   std::erase_if(rows, [](const Row& row) { return row[1].empty(); });
-  return format_table(rows);
+  return format_table(rows) + timeline;
 }
 
 std::string format_progress(const Migration& status, size_t bar_cells) {
   Row parts = {fmt::format("{:10}", enum_name(status.state()))};
+  if (std::string forecast = format_forecast_briefly(status); !forecast.empty())
+    parts.push_back(std::move(forecast));
   if (const uint64_t total = status.wire_bytes() + status.remaining_bytes();
       status.state() != Migration::ADMITTING && total > 0) {
     const std::string sent = format_bytes(status.wire_bytes());
@@ -234,7 +248,8 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
                                   : fmt::format("{} of {}", sent, format_bytes(total)));
     if (status.remaining_bytes() > 0 && status.rate_bytes_per_s() > 0) {
       parts.push_back(format_rate(static_cast<double>(status.rate_bytes_per_s())));
-      parts.push_back(format_seconds(status.seconds_left()) + " left");
+      parts.push_back(format_seconds(status.seconds_left()) +
+                      (status.prepares() ? " to drain" : " left"));
     }
   }
   if (!status.reason().empty()) {
@@ -251,6 +266,7 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
 }
 
 std::string format_outcome(const Migration& status) {
+  if (status.prepares() && status.state() != Migration::REFUSED) return format_prepared(status);
   switch (status.state()) {
     case Migration::COMMITTED:
       return format_commit(status) + warning_of(status);
@@ -261,7 +277,9 @@ std::string format_outcome(const Migration& status) {
     case Migration::REFUSED:
       return fmt::format("Refused: {}.\nNothing was moved.\n", status.reason());
     default:
-      return format_unsettled(status);
+      if (!awaits_operator(status)) return format_unsettled(status);
+      return fmt::format("Migration {} is unconfirmed: {}.\n", status.id(), route_of(status)) +
+             warning_of(status);
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include "base/units.h"
 
+#include "cli/migration_views.h"
+
 namespace caravan {
 namespace {
 
@@ -40,6 +42,15 @@ TEST(Progress, RedrawsOneLineThatFitsTheTerminal) {
   EXPECT_THAT(Progress(80).update(a_quarter_copied(), {}), HasSubstr("6.00 GiB saved"));
   Progress narrow(40);
   EXPECT_EQ(narrow.update(a_quarter_copied(), {}).size(), narrow.finish().size() + 39);
+}
+
+TEST(Outcome, AVmWhoseCopyIsInQuarantineMayHaveLeft) {
+  api::Migration status;
+  status.set_state(api::Migration::ABORTED);
+  status.set_source("a");
+  EXPECT_THAT(format_outcome(status), testing::HasSubstr("No VM has left a"));
+  status.add_quarantined_vms("web");
+  EXPECT_THAT(format_outcome(status), testing::HasSubstr("No VM is known to have left a"));
 }
 
 }  // namespace

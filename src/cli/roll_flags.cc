@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "cli/flags.h"
 #include "cli/migration_flags.h"
+#include "control/fleet/hook.h"
 #include "control/fleet/window.h"
 
 namespace caravan {
@@ -15,6 +16,12 @@ Result<uint64_t> parse_ms(const std::string& text) {
   return duration / 1ms;
 }
 
+Result<uint64_t> parse_limit_ms(const std::string& text) {
+  ASSIGN_OR_RETURN(const uint64_t ms, parse_ms(text));
+  if (ms == 0) return invalid("a hook needs a limit of at least 1ms, such as 2h");
+  return ms;
+}
+
 Result<std::string> parse_window(const std::string& text) {
   if (text == "always") return "";
   // A script's unset variable must not lift the window.
@@ -25,6 +32,23 @@ Result<std::string> parse_window(const std::string& text) {
 auto count_from(uint32_t least) { return number_between<uint32_t>(least, 1'000'000); }
 
 }  // namespace
+
+// Neither is the default, since only the operator knows what the hook does. See
+// journal/hook-defaults.md.
+void add_restart_flags(CLI::App& command, Options& options) {
+  const auto state = [&options](bool restarts) {
+    options.set_expect_restart(restarts);
+    options.set_no_restart(!restarts);
+  };
+  CLI::Option* const expected = command.add_flag_function(
+      "--expect-restart", [state](int64_t given) { state(given > 0); },
+      "The hook reboots the host, or orders that: wait for the reboot");
+  command
+      .add_flag_function(
+          "--no-restart", [state](int64_t given) { state(given <= 0); },
+          "The hook leaves no reboot to come: the host may take VMs at once")
+      ->excludes(expected);
+}
 
 void RollFlags::add_to(CLI::App& command) {
   const auto add = [&](const std::string& flag, const char* type, auto parse, auto set,
@@ -41,7 +65,10 @@ void RollFlags::add_to(CLI::App& command) {
   // only the operator knows the command. Give it to patch or reboot hosts. See journal/fleet.md.
   add(
       "--exec", "CMD", parse_text, [](Options& options, auto& text) { options.set_exec(text); },
-      "Run here for each emptied host, whose name is $1 and $CARAVAN_HOST");
+      "Run here for each emptied host, whose name is $1 and $CARAVAN_HOST; it needs "
+      "--expect-restart or --no-restart");
+  add("--hook-timeout", "TIME", parse_limit_ms, &Options::set_hook_timeout_ms,
+      "Then the hook is stopped, and its host stays cordoned (default: 1h)");
   add("--max-parallel", "N", count_from(1), &Options::set_max_parallel,
       "Drains at once (default: 1)");
   // This spares a site's links; the gain was not measured. It is off because it can slow the roll.
@@ -64,12 +91,15 @@ void RollFlags::add_to(CLI::App& command) {
       "--window", "WHEN", parse_window,
       [](Options& options, auto& text) { options.set_window(text); },
       "Begin hosts only then, such as 'Mon-Fri 22:00-06:00 Europe/Oslo' (default: always)");
-  // This keeps VMs off a host that is about to reboot; the gain was not measured. It is off because
-  // a host whose hook does not reboot it would fail at --return-timeout. Turn it on if the hook
-  // returns before its reboot begins. See journal/bug-upgrade-taken-for-reboot.md.
+  // This lets a roll service a lone or full site; the gain was not measured. It is off because
+  // those VMs stand still meanwhile. Turn it on if they may. See journal/saves.md.
   command.add_flag_function(
-      "--expect-restart", [this](int64_t given) { options_.set_expect_restart(given > 0); },
-      "Wait for a new agent, as after a hook that only begins a reboot");
+      "--to-disk", [this](int64_t given) { options_.set_to_disk(given > 0); },
+      "Save the VMs of a host that has nowhere to move them, and resume them afterwards");
+  add_prepare_flag(
+      command, [this] { options_.set_prepare(true); },
+      "Copy the next hosts ahead to their spares, also before the window opens");
+  add_restart_flags(command, options_);
   add_migration_flags(command, migration_);
   flags_ = command.get_options();
 }
@@ -94,6 +124,7 @@ api::RollOptions RollFlags::over_defaults(uint32_t hosts) {
   defaults.set_retries(3);
   defaults.set_backoff_ms(2s / 1ms);
   defaults.set_return_timeout_ms(15min / 1ms);
+  defaults.set_hook_timeout_ms(kDefaultHookTimeout / 1ms);
   return over(defaults);
 }
 

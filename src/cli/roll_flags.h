@@ -7,6 +7,9 @@
 
 namespace caravan {
 
+// --expect-restart and --no-restart. `options` must outlive the command's parsing.
+void add_restart_flags(CLI::App& command, api::RollOptions& options);
+
 // The flags that make a roll's options.
 class RollFlags {
  public:

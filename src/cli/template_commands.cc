@@ -1,5 +1,9 @@
 // caravan template.
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
 #include <set>
 
 #include "base/random.h"
@@ -7,9 +11,11 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/migration_flags.h"
+#include "cli/qemu_flags.h"
 #include "cli/table.h"
 #include "cli/views.h"
 #include "control/client/apply.h"
+#include "control/client/template_copies.h"
 #include "control/client/templates.h"
 
 namespace caravan {
@@ -22,11 +28,30 @@ struct TemplateFlags {
   std::optional<PageFile> file;
   std::optional<uint64_t> seed;
   double zero_fraction = 0;
+  QemuFlags qemu;
   bool force = false;
+  std::string digest;
 };
 
+Result<std::string> parse_digest(std::string_view text) {
+  constexpr size_t kFewestDigits = 4;
+  const std::string lower = absl::AsciiStrToLower(std::string(text));
+  std::string digits(absl::StripPrefix(lower, "sha256:"));
+  if (digits.size() >= kFewestDigits && std::ranges::all_of(digits, absl::ascii_isxdigit))
+    return digits;
+  return invalid(
+      "'{}' is not a digest: give at least its first {} digits, from `caravan template list`", text,
+      kFewestDigits);
+}
+
 Result<Report> create(const Client& client, const TemplateFlags& flags) {
-  const uint64_t pages = flags.file ? flags.file->pages() : flags.bytes / kPageBytes;
+  if (flags.qemu.wanted) {
+    ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
+    ASSIGN_OR_RETURN(const api::Template made, bake(agent, flags.name, flags.qemu, flags.bytes));
+    return Report{as_json(made), format_list(std::vector{made})};
+  }
+  const std::optional<PageFile>& file = flags.file;
+  const uint64_t pages = file ? file->pages() : flags.bytes / kPageBytes;
   if (pages > kMaxGuestPages) {
     return invalid("{} is more than a template can hold, which is {}", format_frames(pages),
                    format_frames(kMaxGuestPages));
@@ -37,8 +62,7 @@ Result<Report> create(const Client& client, const TemplateFlags& flags) {
                           .seed = flags.seed.value_or(hash_text(flags.name)),
                           .zero_fraction = flags.zero_fraction};
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
-  ASSIGN_OR_RETURN(const api::Template made,
-                   make_template(agent, spec, flags.file ? &*flags.file : nullptr));
+  ASSIGN_OR_RETURN(const api::Template made, make_template(agent, spec, file ? &*file : nullptr));
   return Report{as_json(made), format_list(std::vector{made})};
 }
 
@@ -49,22 +73,51 @@ Result<Report> list(const Client& client) {
 
 Result<Report> remove(const Client& client, const TemplateFlags& flags) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
-  RETURN_IF_ERROR(agent.delete_template(flags.name, flags.force));
+  RETURN_IF_ERROR(agent.delete_template(flags.name, flags.force, flags.digest));
+  const std::string copy = flags.digest.empty() ? flags.name : flags.name + "@" + flags.digest;
   return Report{Json{{"name", flags.name}, {"host", flags.host}},
-                fmt::format("{} no longer holds {}.\n", flags.host, flags.name)};
+                fmt::format("{} no longer holds {}.\n", flags.host, copy)};
+}
+
+Result<Report> pick(const Client& client, const TemplateFlags& flags) {
+  ASSIGN_OR_RETURN(const Picking picking, pick_template(client, flags.name, flags.digest));
+  record(client, {"pick-template",
+                  fmt::format("template {}@{:.12}", flags.name, picking.meaning.digest())});
+  std::string text =
+      fmt::format("New VMs of {} get the bytes {:.12}. Any others are kept, untagged.\n",
+                  flags.name, picking.meaning.digest());
+  if (!picking.untold.empty()) {
+    text += fmt::format("These hosts will learn of it before they next use the name: {}.\n",
+                        fmt::join(picking.untold, ", "));
+  }
+  return Report{
+      Json{{"name", flags.name}, {"digest", picking.meaning.digest()}, {"untold", picking.untold}},
+      text};
 }
 
 struct CopyFlags {
-  std::string name;
+  CopyOrder order;
   std::vector<std::string> hosts;
-  uint64_t bandwidth_bits_per_s = 0;
+  Selector selector;
 };
 
+Result<Report> roll_out(const Client& client, const CopyFlags& flags) {
+  ASSIGN_OR_RETURN(const auto copies, roll_out_template(client, flags.order, flags.selector));
+  const size_t held = std::ranges::count_if(copies, &api::Template::held);
+  if (held < copies.size()) {
+    tell(fmt::format(
+        "caravan: {} of {} confirmed a copy of template {}; run this again for the rest\n", held,
+        count_of(copies.size(), "host"), flags.order.name));
+  }
+  return Report{as_json(copies), format_list(copies),
+                held == copies.size() ? Exit::kDone : Exit::kFailed};
+}
+
 Result<Report> copy(const Client& client, const CopyFlags& flags) {
+  if (flags.hosts.empty()) return roll_out(client, flags);
   const std::set<std::string> hosts(flags.hosts.begin(), flags.hosts.end());
-  ASSIGN_OR_RETURN(
-      const std::vector<api::Template> copies,
-      copy_template(client, flags.name, {hosts.begin(), hosts.end()}, flags.bandwidth_bits_per_s));
+  ASSIGN_OR_RETURN(const std::vector<api::Template> copies,
+                   copy_template(client, flags.order, {hosts.begin(), hosts.end()}));
   return Report{as_json(copies), format_list(copies)};
 }
 
@@ -92,9 +145,10 @@ TemplateFlags& add_name_and_host(CLI::App& command, TemplateFlags& flags) {
 }
 
 void add_create(Program& program, CLI::App& group) {
-  CLI::App& command = add_command(group, "create", "Give a host a template, generated or imported",
-                                  "caravan template create web --host h1 --size 256MiB\n"
-                                  "caravan template create db --host h1 --from memory.img");
+  CLI::App& command =
+      add_command(group, "create", "Give a host a template, generated, imported or booted",
+                  "caravan template create web --host h1 --size 256MiB\n"
+                  "caravan template create db --host h1 --from memory.img");
   TemplateFlags& flags = add_name_and_host(command, program.on<TemplateFlags>(command, create));
   CLI::App& contents = *command.add_option_group("Contents")->require_option(1)->footer("");
   add_parsed(contents, "--size", "SIZE", flags.bytes, parse_memory_size, "Generate this much");
@@ -105,18 +159,35 @@ void add_create(Program& program, CLI::App& group) {
   add_parsed(command, "--zero-fraction", "FRACTION", flags.zero_fraction, number_between(0.0, 1.0),
              "The share of pages that are zero")
       ->excludes(from);
+  add_qemu_flags(command, flags.qemu)
+      ->excludes(from)
+      ->excludes("--seed")
+      ->excludes("--zero-fraction");
 }
 
 void add_copy(Program& program, CLI::App& group) {
   CLI::App& command =
       add_command(group, "copy", "Give hosts a template ahead of time, from any that holds it",
-                  "caravan template copy web --to h2 h3 --bandwidth 200mbit");
+                  "caravan template copy web --to h2 h3 --bandwidth 200mbit\n"
+                  "caravan template copy web --selector tier=edge");
   CopyFlags& flags = program.on<CopyFlags>(command, copy);
+  add_name(command, "name", "template", flags.order.name, "The template")->required();
+  CLI::App& hosts = *command.add_option_group("Hosts")->require_option(1)->footer("");
+  add_name(hosts, "--to", "host", flags.hosts, "These hosts, all or none")->delimiter(',');
+  add_labels(hosts, "--selector", flags.selector, "As many as possible of those with this label");
+  add_count(command, "--max-parallel", flags.order.max_parallel, 1,
+            "The most hosts that fetch at once");
+  add_bandwidth_flag(command, [&](uint64_t rate) { flags.order.bandwidth_bits_per_s = rate; });
+}
+
+void add_pick(Program& program, CLI::App& group) {
+  CLI::App& command =
+      add_command(group, "pick", "Say which bytes a name means, if hosts have several under it",
+                  "caravan template pick web 5f3a9c0e71b2");
+  TemplateFlags& flags = program.on<TemplateFlags>(command, pick);
   add_name(command, "name", "template", flags.name, "The template")->required();
-  add_name(command, "--to", "host", flags.hosts, "The hosts to give it to")
-      ->delimiter(',')
+  add_parsed(command, "digest", "DIGEST", flags.digest, parse_digest, "As `template list` shows it")
       ->required();
-  add_bandwidth_flag(command, [&](uint64_t rate) { flags.bandwidth_bits_per_s = rate; });
 }
 
 void add_prune(Program& program, CLI::App& group) {
@@ -144,11 +215,14 @@ void add_template_commands(Program& program) {
   program.on(add_command(group, "list", "List the templates on each host", "caravan template list"),
              list);
   add_copy(program, group);
+  add_pick(program, group);
   add_prune(program, group);
   CLI::App& command =
       add_command(group, "delete", "Drop a host's hold on a template; VMs keep what they map",
                   "caravan template delete web --host h1");
   TemplateFlags& flags = add_name_and_host(command, program.on<TemplateFlags>(command, remove));
+  add_parsed(command, "--digest", "DIGEST", flags.digest, parse_digest,
+             "Which of its files to delete, if the host has several");
   // This frees the last copy's memory and disk; the gain was not measured. It is off because no
   // host can fetch the template afterwards. Turn it on to retire one. See journal/templates.md.
   command.add_flag("--force", flags.force, "Delete it even if it is the fleet's last copy");

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/json/json.h"
+#include "base/socket.h"
 #include "base/units.h"
 #include "cli/table.h"
 #include "control/client/hosts.h"
@@ -26,6 +27,9 @@ bool has_figures(const api::Vm& vm) {
 
 std::string note_on(const api::Host& host) {
   std::vector<std::string> notes;
+  if (host.vms_lost() > 0) notes.push_back(count_of(host.vms_lost(), "VM") + " lost");
+  if (host.vms_waiting_for_memory() > 0)
+    notes.push_back(count_of(host.vms_waiting_for_memory(), "VM") + " waiting for memory");
   if (!host.cordon_reason().empty()) notes.push_back(host.cordon_reason());
   if (host.vms_arriving() > 0) notes.push_back(count_of(host.vms_arriving(), "VM") + " arriving");
   return absl::StrJoin(notes, "; ");
@@ -35,6 +39,13 @@ std::string note_on(const api::Vm& vm) {
   if (!vm.note().empty()) return vm.note();
   if (vm.waiting_for_memory()) return "waiting for memory";
   return vm.migration().empty() ? "" : "in migration " + vm.migration();
+}
+
+// A guest with a network of its own has no one port.
+std::string address_of(const api::Vm& vm) {
+  const Result<Endpoint> address = Endpoint::parse(vm.address());
+  if (!address.ok() || address->port() != 0) return vm.address();
+  return address->is_wildcard() ? "-" : address->ip();
 }
 
 }  // namespace
@@ -69,7 +80,7 @@ std::string format_list(const std::vector<api::Vm>& vms) {
   for (const api::Vm& vm : vms) {
     const bool seen = has_figures(vm);
     rows.push_back({vm.name(), vm.host(), enum_name(vm.state()), format_frames(vm.pages()),
-                    seen ? vm.address() : "-", seen ? to_string(vm.steps()) : "-", labels_of(vm),
+                    seen ? address_of(vm) : "-", seen ? to_string(vm.steps()) : "-", labels_of(vm),
                     note_on(vm)});
   }
   return format_table(rows);
@@ -89,6 +100,7 @@ std::string format_details(const api::Host& host) {
                            {"free", format_bytes(free_bytes(host))},
                            {"VMs", to_string(host.vms())},
                            {"arriving", to_string(host.vms_arriving())},
+                           {"lost", to_string(host.vms_lost())},
                            {"waiting for memory", to_string(host.vms_waiting_for_memory())},
                            {"in doubt", to_string(host.vms_in_doubt())},
                            {"store", host.store_path()},
@@ -96,6 +108,7 @@ std::string format_details(const api::Host& host) {
   if (const int64_t expiry = host.certificate_expires_unix_ms(); expiry > 0)
     rows.push_back({"certificate expires", format_utc(expiry)});
   for (const std::string& text : host.certificate_warnings()) rows.push_back({"warning", text});
+  for (const std::string& text : host.save_warnings()) rows.push_back({"warning", text});
   for (const std::string& vm : host.vms_set_aside()) rows.push_back({"quarantined", vm});
   return format_table(rows);
 }
@@ -116,8 +129,9 @@ std::string format_details(const api::Vm& vm) {
       {"host", vm.host()},
       {"state", enum_name(vm.state())},
       {"size", fmt::format("{} ({})", format_frames(vm.pages()), count_of(vm.pages(), "page"))}};
+  if (!vm.template_().empty()) rows.push_back({"template", vm.template_()});
   if (has_figures(vm)) {
-    rows.insert(rows.end(), {{"address", vm.address()},
+    rows.insert(rows.end(), {{"address", address_of(vm)},
                              {"pid", to_string(vm.pid())},
                              {"steps", to_string(vm.steps())}});
   }

@@ -9,12 +9,14 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/local_commands.h"
 #include "cli/table.h"
 #include "cli/views.h"
 #include "control/client/apply.h"
 #include "control/client/vms.h"
 #include "control/fleet/rule_store.h"
 #include "hypervisor/simulated/scenario/layout.h"
+#include "registry/generation.h"
 
 namespace caravan {
 namespace {
@@ -25,6 +27,8 @@ struct NewVmFlags {
   GuestSet set{.count = 1};
   std::string host;
   bool paused = false;
+  std::string init;
+  bool seeded = false;
   Labels labels;
   std::vector<const WorkloadKey*> given;
 };
@@ -68,6 +72,7 @@ Result<std::string> obstacle_after_all(const Client& client, Clearance& clearanc
 Result<std::vector<api::Vm>> create_labelled(const Client& client, const AgentClient& agent,
                                              api::CreateVmsRequest request,
                                              const NewVmFlags& flags) {
+  RETURN_IF_ERROR(priority_of(flags.labels).status());
   const std::string& name = flags.set.workload.name;
   ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
   const Bindings bound = bindings_of(name, flags.labels, rules);
@@ -79,7 +84,6 @@ Result<std::vector<api::Vm>> create_labelled(const Client& client, const AgentCl
 
   Result<records::Vm> vm = client.registry().vm(name);
   uint64_t& uid = made.uids[name];
-  if (vm.ok() && uid == 0) uid = vm->uid();  // An agent of an earlier release does not say.
   if (vm.ok()) vm->set_uid(uid);
   Status done = vm.ok() ? change_labels(client.store(), *vm, {flags.labels}) : vm.status();
   const Result<std::string> obstacle =
@@ -108,6 +112,8 @@ Result<Report> make(const Client& client, NewVmFlags flags, uint64_t pages) {
   flags.set.pages = static_cast<uint32_t>(pages);
   api::CreateVmsRequest request = request_for(flags.set, {flags.set.workload});
   request.set_paused(flags.paused);
+  request.mutable_guests(0)->set_init(flags.init);
+  request.mutable_guests(0)->set_boot_is_default(flags.given.empty() && !flags.seeded);
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
   return report_one(flags.labels.empty() ? agent.create_vms(request)
                                          : create_labelled(client, agent, request, flags));
@@ -137,16 +143,24 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
   flags.host = parent.host();
   ASSIGN_OR_RETURN(const AgentClient owner, client.agent(parent.host()));
   ASSIGN_OR_RETURN(const api::Workload workload, owner.get_workload(parent.name()));
-  ASSIGN_OR_RETURN(const WorkloadSpec parents, parse_boot_string(workload.boot()));
-  flags.set.workload = inherit(parents, flags);
+  // A real guest has none.
+  if (const Result<WorkloadSpec> parents = parse_boot_string(workload.boot()); parents.ok())
+    flags.set.workload = inherit(*parents, flags);
   return make(client, flags, parent.pages());
 }
 
-Result<Report> list(const Client& client, const VmFilter& filter) {
-  const Result<std::vector<api::Vm>> vms = list_vms(client, filter);
-  if (vms.ok() && std::ranges::any_of(*vms, &api::Vm::published))
+Result<Report> list(const Client& client, VmFilter filter, bool json) {
+  const Status whole = check_nobody_awaited(client.store(), "be sure to list every VM");
+  if (!absl::IsFailedPrecondition(whole)) RETURN_IF_ERROR(whole);
+  if (!whole.ok()) warn(message_of(whole));
+  filter.on_unknown_templates = [](size_t count) {
+    warn(fmt::format("this leaves out {} whose template release 0.1.0 did not record",
+                     count_of(count, "VM")));
+  };
+  ASSIGN_OR_RETURN(const std::vector<api::Vm> vms, list_vms(client, filter));
+  if (std::ranges::any_of(vms, &api::Vm::published))
     tell("As the hosts last published them, so steps may be minutes old; --live asks each host.\n");
-  return report_list(vms);
+  return json ? Report{as_json(vms)} : Report{.text = format_list(vms)};
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
@@ -157,8 +171,16 @@ Result<Report> pause(const Client& client, const Names& names) {
   return report_list(pause_vms(client, names));
 }
 
-Result<Report> resume(const Client& client, const Names& names) {
-  return report_list(resume_vms(client, names));
+void add_resume(Program& program, CLI::App& group) {
+  CLI::App& command = add_command(group, "resume", "Let paused or saved VMs go on",
+                                  "caravan vm resume web-0 web-1");
+  ResumeFlags& flags = program.on<ResumeFlags>(command, resume);
+  program.with_agent(command, [&](CLI::App&) { return resume_alone(program, flags); });
+  add_name(command, "vm", "VM", flags.names, "")->required();
+  // This brings a site back that has lost its uplink; the gain was not measured. It is off because
+  // a VM may then run twice, or go back in time. Turn it on if you know that the VMs have not run
+  // since they were saved. See journal/saves.md.
+  command.add_flag("--force", flags.force, "Resume a save that the registry has not cleared");
 }
 
 Result<Report> remove(const Client& client, const DeleteFlags& flags) {
@@ -177,15 +199,14 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
 Result<Clearance> clearance_to_revive(const Client& client, const QuarantineFlags& flags) {
   ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
   if (rules.empty()) return Clearance();
-  Result<records::Vm> vm = client.registry().vm(flags.name);
-  if (absl::IsNotFound(vm.status())) {
+  ASSIGN_OR_RETURN(std::optional<records::Vm> vm, client.registry().record_of(flags.name));
+  if (!vm) {
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
     ASSIGN_OR_RETURN(const api::VmList found, agent.find_copy(flags.name));
     vm = records::Vm();
     vm->set_name(flags.name);
     vm->set_uid(found.copy().uid());
   }
-  RETURN_IF_ERROR(vm.status());
   if (vm->host() == flags.host) return Clearance();
   ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), {&*vm, 1}));
   const Bindings bound = bindings_of(flags.name, labels.at(flags.name), rules);
@@ -237,9 +258,14 @@ void add_workload_flags(CLI::App& command, NewVmFlags& flags, bool inherits) {
   // serves nobody. Turn it on to inspect or clone it first. journal/bug-new-vm-never-runs.md only
   // mentions it.
   command.add_flag("--paused", flags.paused, "Do not start it");
+  command
+      .add_option("--init", flags.init,
+                  "For a QEMU guest: what it runs before it joins the network")
+      ->type_name("COMMAND");
   add_labels(command, "--label", flags.labels, "A label of its own, for rules to select it by");
   add_parsed(command, "--seed", "N", workload.seed, parse_seed,
-             "With its name, decides what it does (default: 1)");
+             "With its name, decides what it does (default: 1)")
+      ->each([&flags](const std::string&) { flags.seeded = true; });
   for (const WorkloadKey& key : workload_keys()) {
     const auto store = [&key, &flags](const std::string& text) {
       reject_unless_ok(key.flag(), key.parse(text, flags.set.workload));
@@ -304,8 +330,12 @@ void add_vm_commands(Program& program) {
   add_create_and_clone(program, group);
 
   CLI::App& listing = add_command(group, "list", "List the VMs", "caravan vm list --host h1");
-  VmFilter& filter = program.on<VmFilter>(listing, list);
+  VmFilter& filter =
+      program.on<VmFilter>(listing, [&](const Client& client, const VmFilter& given) {
+        return list(client, given, program.wants_json());
+      });
   add_name(listing, "--host", "host", filter.host, "Only this host's");
+  add_name(listing, "--template", "template", filter.template_name, "Only those made from this");
   add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
   add_labels(listing, "--label", filter.labels, "Only those that have this label themselves");
   add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
@@ -333,7 +363,7 @@ void add_vm_commands(Program& program) {
   };
   add("show", show, "Show one VM", "web-0");
   add("pause", pause, "Stop VMs where they are", "web-0 web-1");
-  add("resume", resume, "Let paused VMs go on", "web-0 web-1");
+  add_resume(program, group);
   add("dump", download<&AgentClient::dump_vm>, "Write a VM's memory, raw, to standard output",
       "web-0 | sha256sum");
   add("pagemap", download<&AgentClient::get_page_map>,
@@ -346,6 +376,8 @@ void add_vm_commands(Program& program) {
   // only cut off runs the VM until it learns of that. Turn it on if the host will be away for long.
   // See journal/bug-deletion-outlives-its-signer.md.
   deletion.add_flag("--force", flags.force, "Remove the record of a VM whose host does not answer");
+  add_console_command(program, group);
+  add_power_commands(program, group);
   add_revive_and_discard(program, group);
 }
 

@@ -7,9 +7,7 @@ namespace caravan {
 namespace {
 
 bool owned_here(const Vm& vm) {
-  const Standing standing = vm.metadata().standing;
-  return standing == Standing::kResident || standing == Standing::kCreating ||
-         (standing == Standing::kLent && vm.metadata().runs_ahead);
+  return vm.is<copy_state::Resident, copy_state::Creating, copy_state::Ahead>();
 }
 
 }  // namespace
@@ -19,19 +17,21 @@ std::shared_ptr<Vm> Hypervisor::find(std::string_view name) const {
   return found == vms_.end() ? nullptr : found->second;
 }
 
-Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
+Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec, Vm* replaces) {
   RETURN_IF_ERROR(check_name("VM", spec.name));
-  if (vms_.contains(spec.name)) {
+  if (find(spec.name).get() != replaces) {
     return error(Code::kAlreadyExists, "this host already has a VM named '{}'", spec.name);
   }
-  ASSIGN_OR_RETURN(std::unique_ptr<GuestInstance> instance, backend_.create(*this, spec));
+  Result<std::unique_ptr<GuestInstance>> made = backend_.create(*this, spec);
+  while (absl::IsResourceExhausted(made.status()) && expend_for(store_->room() + 1UL))
+    made = backend_.create(*this, spec);
+  ASSIGN_OR_RETURN(std::unique_ptr<GuestInstance> instance, std::move(made));
   Metadata& metadata = instance->metadata();
   metadata.name = spec.name;
   metadata.id = spec.id;
   metadata.epoch = spec.epoch;
-  metadata.needs_signed_tombstone = true;
-  instance->provenance().undeleted_at_unix_ms = unix_ms();
   metadata.standing = spec.standing;
+  if (replaces != nullptr) destroy(*replaces);
   return adopt(std::move(instance));
 }
 
@@ -40,15 +40,12 @@ Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
 void Hypervisor::finish_noting_leave() {
   std::set<std::string> rounds;
   for (const auto& [name, vm] : vms_) {
-    const Metadata& metadata = vm->metadata();
-    if (metadata.standing == Standing::kInDoubt && !metadata.quarantined)
-      rounds.insert(metadata.migration.str());
+    if (vm->is<copy_state::InDoubt>()) rounds.insert(vm->metadata().migration.str());
   }
   for (const auto& [name, vm] : vms_) {
-    Metadata& metadata = vm->metadata();
-    if (metadata.standing != Standing::kArriving || !rounds.contains(metadata.migration.str()))
+    if (!vm->is<copy_state::Arriving>() || !rounds.contains(vm->metadata().migration.str()))
       continue;
-    metadata.standing = Standing::kInDoubt;
+    vm->become(copy_state::InDoubt{});
     const FramesLocked locked(*store_);
     for (uint32_t page = 0; page < vm->frames().pages_held(); ++page)
       store_->templates().accept_claim(vm->frames().frame_held(PageNumber{page}));
@@ -63,7 +60,9 @@ void Hypervisor::finish_adoption() {
       vm->execution().enter_service();  // The last agent may have died just as it made the VM.
       vm->take_residence();
     }
-    if (vm->was_let_run_ahead()) vm->start();
+    if (vm->is<copy_state::Ahead>()) vm->start();
+    // The last agent may have died between the mark and the stop.
+    if (vm->is<copy_state::Quarantined>()) vm->execution().pause();
     if (vm->metadata().standing == Standing::kInDoubt) vm->execution().set_expiry(kNever);
     if (vm->metadata().standing == Standing::kArriving) destroy(*vm);
   }
@@ -92,10 +91,11 @@ void Hypervisor::retire(Vm& vm) {
   // A successor ignores a guest that is gone, so it must be stopped before it is called that.
   vm.execution().pause();
   vm.execution().set_expiry(environment_.now() + kRedirectFor);
-  vm.metadata().standing = Standing::kGone;
+  vm.become(copy_state::Gone{});
   vm.execution().retire();
   vm.observer = nullptr;
   vm.awaits_process = false;
+  ++copies_ended_;
   gone_.push_back(std::move(vms_.extract(vm.name()).mapped()));
 }
 
@@ -114,6 +114,7 @@ void Hypervisor::guest_exited(Vm& vm) {
 
 void Hypervisor::relaunch_if_due(const std::shared_ptr<Vm>& vm) {
   constexpr uint32_t kQuickRelaunches = 5;
+  if (vm->saved) return;  // Even in quarantine, its memory is in its file.
   if (vm->alive() || !vm->outlives_process() || environment_.now() < vm->relaunch_at) return;
   if (++vm->relaunches >= kQuickRelaunches) vm->relaunch_at = environment_.now() + 1s;
   // It may come home meanwhile, and is still whole if the new process dies before it is let go.
@@ -127,7 +128,7 @@ void Hypervisor::serve_faults(Vm& vm) {
     return access == Access::kRead || vm.allow_write(page, access, unreserved);
   };
   while (!vm.serve_faults(resolve) && owned_here(vm) &&
-         vm.metadata().standing != Standing::kCreating && make_room()) {
+         (expend_for(1) || (vm.metadata().standing != Standing::kCreating && make_room()))) {
   }
 }
 
@@ -145,7 +146,7 @@ uint64_t Hypervisor::table_entries() const {
   uint64_t entries = 0;
   for (const Reclaimable* const migration : reclaimables_) entries += migration->table_entries();
   for (const auto& [name, vm] : vms_) {
-    if (vm->metadata().standing != Standing::kArriving) entries += vm->memory().pages();
+    if (vm->metadata().standing != Standing::kArriving) entries += vm->memory().memory_pages();
   }
   return entries;
 }
@@ -156,7 +157,16 @@ uint64_t Hypervisor::idle_frames() const {
   return frames;
 }
 
+bool Hypervisor::expend_for(uint64_t frames) {
+  bool freed = false;
+  for (Reclaimable* const copy : reclaimables_) {
+    while (copy->expendable() && store_->room() < frames && copy->give_way()) freed = true;
+  }
+  return freed;
+}
+
 bool Hypervisor::reclaim_idle_frames() {
+  if (expend_for(store_->room() + 1UL)) return true;
   const auto idle = std::ranges::find_if(
       reclaimables_, [](const Reclaimable* migration) { return migration->idle_frames() > 0; });
   if (idle == reclaimables_.end()) return false;

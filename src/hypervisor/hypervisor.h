@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <list>
 #include <map>
@@ -28,6 +29,8 @@ class Reclaimable {
   virtual bool give_way() = 0;
   // How many frames it holds only until somebody else wants them, as one without a link does.
   virtual uint64_t idle_frames() const = 0;
+  // A prepared copy gives way at once, first, and even to a new VM or template.
+  virtual bool expendable() const { return false; }
   // How many entries its tables have, with those of the guests that it brings.
   virtual uint64_t table_entries() const { return 0; }
 };
@@ -42,6 +45,7 @@ class Hypervisor {
       : environment_(environment), store_(std::move(store)), backend_(backend) {}
 
   Environment& environment() { return environment_; }
+  const Backend& backend() const { return backend_; }
   FrameStore& store() { return *store_; }
 
   // Every copy that is here and not gone, whatever its standing.
@@ -51,8 +55,9 @@ class Hypervisor {
   // Every copy that holds frames, which includes those that are gone and not yet dismantled.
   std::vector<std::shared_ptr<Vm>> copies() const;
 
-  // A VM with no process yet, and every page on the zero frame.
-  Result<std::shared_ptr<Vm>> create(const GuestSpec& spec);
+  // A VM with no process yet, and every page on the zero frame. It ends the guest that it
+  // `replaces`, unless it fails.
+  Result<std::shared_ptr<Vm>> create(const GuestSpec& spec, Vm* replaces = nullptr);
   // Gives it a process, which stays stopped until Vm::start. It releases the lock meanwhile.
   Status launch(const std::shared_ptr<Vm>& vm);
   // For a backend: takes over a guest that an earlier agent left, whose name must be free.
@@ -66,6 +71,7 @@ class Hypervisor {
   void destroy(Vm& vm);
   // The same for a VM that has moved, except that its process lingers to redirect clients.
   void retire(Vm& vm);
+  uint64_t copies_ended() const { return copies_ended_; }  // In either way.
   // Whether frames are still to be freed.
   bool dismantling() const { return !gone_.empty(); }
 
@@ -84,13 +90,17 @@ class Hypervisor {
   // Inbound migrations. Those with idle frames give way first, and otherwise the newest.
   void add_reclaimable(Reclaimable& migration) { reclaimables_.push_front(&migration); }
   void remove_reclaimable(Reclaimable& migration) { reclaimables_.remove(&migration); }
-  bool has_reclaimables() const { return !reclaimables_.empty(); }
+  bool has_reclaimables() const {
+    return !std::ranges::all_of(reclaimables_, &Reclaimable::expendable);
+  }
   uint64_t idle_frames() const;
   // Those of all inbound migrations, and of the page tables of all other VMs.
   uint64_t table_entries() const;
   // Has one migration give up its idle frames, which are then freed by and by. False if none has
   // any.
   bool reclaim_idle_frames();
+  // Has prepared copies give way until so many frames are available. Returns whether any did.
+  bool expend_for(uint64_t frames);
 
  private:
   void finish_noting_leave();
@@ -104,6 +114,7 @@ class Hypervisor {
   Backend& backend_;
   std::map<std::string, std::shared_ptr<Vm>, std::less<>> vms_;
   std::vector<std::shared_ptr<Vm>> gone_;
+  uint64_t copies_ended_ = 0;
   std::list<Reclaimable*> reclaimables_;
   TemplateMerger merger_{*store_, environment_};
 };

@@ -9,7 +9,8 @@
 
 namespace caravan {
 
-// Where a copy of a VM stands. Each change is written before anything is done that depends on it.
+// Where a copy of a VM stands. With the marks in Metadata it makes up the copy's state, and only
+// copy_state.h changes those. Each change is written before anything is done that depends on it.
 enum class Standing : uint32_t {
   kCreating,  // Not yet a VM that anybody was told of.
   kResident,  // This host's, and the only copy that can run. It may be in the middle of a copy.
@@ -27,9 +28,7 @@ struct Metadata {
   Epoch epoch;
 
   std::atomic<bool> paused;
-  // Only a signed tombstone ends it. One that an agent of before signatures has left gets this once
-  // the tombstones of that time have been read.
-  std::atomic<bool> needs_signed_tombstone;
+  uint8_t padding;
   // While it has leave: at which attempt. A forger could change that if it were read from etcd.
   std::atomic<uint16_t> attempt;
   std::atomic<Standing> standing;
@@ -58,12 +57,11 @@ struct Provenance {
   // It is chosen when the VM is made, and goes with it. So only a host that has been offered the VM
   // can prove that it may have a copy. It is empty without certificates.
   FixedString<kSecretBytes> secret;
-  // This copy had no tombstone then.
-  std::atomic<int64_t> undeleted_at_unix_ms;
-  // The round in which this copy last ran ahead.
-  FixedString<kMaxNameBytes> ran_ahead_in;
-  // The round in which it was lent, if its agent then ended without having given leave.
-  FixedString<kMaxNameBytes> without_leave_in;
+  int64_t padding;
+  FixedString<kMaxNameBytes> more_padding;
+  FixedString<kMaxNameBytes> last_padding;
+  // What it, or the VM that it is a clone of, was made from. It is the same in its record in etcd.
+  FixedString<kMaxNameBytes> template_name;
 };
 
 inline uint32_t route_of(const std::string& source, const std::string& destination) {

@@ -21,39 +21,42 @@ void Vm::start() {
   pause_or_resume();
 }
 
+void Vm::note_leave() {
+  if (is<copy_state::Lent>()) become(copy_state::Lent{.committed = metadata_.committed});
+}
+
+void Vm::note_commit() {
+  std::visit(
+      [this](auto next) {
+        if constexpr (requires { next.committed; }) {
+          next.committed = true;
+          become(next);
+        }
+      },
+      state());
+}
+
 void Vm::take_residence() {
   // The mark comes first, so that no later agent can think that this copy has never run as the only
   // one.
   const bool was_away = is_away();
-  metadata_.standing = Standing::kResident;
+  become(copy_state::Resident{});
   end_loan(was_away);
-  metadata_.committed = false;
-  metadata_.quarantined = false;
-  metadata_.before_leave = false;  // An earlier version would lend it, and never clear this.
-  metadata_.runs_ahead = false;
   start();
 }
 
 void Vm::run_ahead() {
   const bool was_away = is_away();
-  metadata_.runs_ahead = true;
+  become(copy_state::Ahead{metadata_.committed});
   end_loan(was_away);
-  provenance().ran_ahead_in = metadata_.migration.str();
   start();
-}
-
-// An earlier version may have left the mark on it and lent it anew. Then it is stopped, and in
-// another round. Some versions that set the mark note no round.
-bool Vm::was_let_run_ahead() const {
-  return metadata_.standing == Standing::kLent && metadata_.runs_ahead &&
-         (!stopped() || provenance().ran_ahead_in.str() == metadata_.migration.str());
 }
 
 void Vm::end_loan(bool was_away) {
   if (was_away) {
     // They are from before the handover, and serving them now could split a page for nothing.
-    memory_.drop_faults();
-    awaits_process = !alive() || execution_.dying();
+    memory_->drop_faults();
+    awaits_process = !mortal() && (!alive() || execution_.dying());
   }
   execution_.set_expiry(kNever);
   output_.stop_redirecting();
@@ -64,10 +67,13 @@ void Vm::end_loan(bool was_away) {
 }
 
 void Vm::quarantine() {
-  metadata_.quarantined = true;
+  become(copy_state::Quarantined{.arrived = metadata_.standing == Standing::kInDoubt,
+                                 .ran_ahead = metadata_.runs_ahead,
+                                 .committed = metadata_.committed});
   activity = Activity::kQuarantined;
   observer = nullptr;
   execution_.set_lease(Instant{}, Instant{});
+  if (lending() != nullptr) lending()->end();
   pause_or_resume();
 }
 
@@ -85,8 +91,7 @@ void Vm::set_paused(bool paused) {
 
 void Vm::pause_or_resume() {
   // A copy that is lent or gone stays stopped whoever lets go of it, an agent that exits included.
-  if (stops_ > 0 || paused() || metadata_.quarantined || is_away() ||
-      metadata_.standing == Standing::kGone) {
+  if (stops_ > 0 || paused() || is<copy_state::Lent, copy_state::Quarantined, copy_state::Gone>()) {
     execution_.pause();
   } else if (started_) {
     execution_.resume();
@@ -95,13 +100,13 @@ void Vm::pause_or_resume() {
 }
 
 bool Vm::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) {
-  if (execution_.run_state() != Execution::RunState::kRunning) return true;
+  if (stopped()) return true;  // One that is still pausing may need a page to get that far.
   waiting_for_memory_ = false;
-  return memory_.serve_faults(resolve);
+  return memory_->serve_faults(resolve);
 }
 
 bool Vm::allow_write(PageNumber page, Access access, Reservation& reservation) {
-  const GuestMemory::Grant grant = memory_.allow_write(page, access, reservation);
+  const GuestMemory::Grant grant = memory_->allow_write(page, access, reservation);
   if (grant == GuestMemory::Grant::kNoFrame) waiting_for_memory_ = true;
   if (grant == GuestMemory::Grant::kSplit && execution_.prepared()) ++splits_;
   return grant != GuestMemory::Grant::kNoFrame;
@@ -122,10 +127,14 @@ std::string Vm::describe_activity() const {
     case Activity::kQuarantined:
       return "quarantined from a migration that etcd has forgotten, or whose other host failed "
              "or has the VM (see `caravan vm revive`)";
+    case Activity::kStarting:
+      return "being started";
+    case Activity::kSaving:
+      return "being saved";
+    case Activity::kResuming:
+      return "being resumed";
     case Activity::kReviving:
       return "being revived";
-    case Activity::kReinstating:
-      return "being recorded in etcd again";
     case Activity::kNone:
       break;
   }

@@ -4,10 +4,12 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/meters.h"
 #include "hypervisor/backend.h"
+#include "hypervisor/copy_state.h"
 
 namespace caravan {
 
@@ -33,7 +35,23 @@ enum class Activity {
   kMigrating,
   kQuarantined,
   kReviving,
-  kReinstating,  // Its record is being put back in etcd.
+  kStarting,
+  kSaving,
+  kResuming,
+};
+
+// Of a VM whose memory is in a file (agent/host/saves.h).
+struct Saved {
+  enum class Condition {
+    kSound,
+    kSpent,
+    kDamaged
+  };  // The VM may have run since one that is spent.
+
+  Condition condition = Condition::kSound;
+  std::string note;  // Why it has not resumed.
+  Endpoint address;  // Its next process listens there, if it can.
+  uint64_t steps = 0;
 };
 
 // This host's copy of a VM: a guest of any kind, and the host's rules for when that may run.
@@ -64,10 +82,29 @@ class Vm {
   Metadata& metadata() const { return metadata_; }
   Provenance& provenance() const { return instance_->provenance(); }
   Execution& execution() const { return execution_; }
-  GuestMemory& memory() const { return memory_; }
+  GuestMemory& memory() const { return *memory_; }
+  // A save leaves the disk where it is, so `memory` lacks its pages meanwhile.
+  void show_disk(bool shown) {
+    memory_ = shown ? &instance_->memory_and_disk() : &instance_->memory();
+  }
   FrameAccount& frames() const { return instance_->frames(); }
   Output& output() const { return output_; }
   Lending* lending() const { return instance_->lending(); }
+  bool heavy() const { return lending() != nullptr && lending()->heavy(); }
+  GuestDisk* disk() const { return instance_->disk(); }  // Null if it has none.
+
+  // Where this copy stands. `become` only notes a change; the methods below also act on theirs.
+
+  copy_state::State state() const { return copy_state::of(metadata_); }
+  template <typename... States>
+  bool is() const {
+    const copy_state::State now = state();
+    return (std::holds_alternative<States>(now) || ...);
+  }
+  void become(const copy_state::State& next) { copy_state::change(metadata_, next); }
+  // If it is lent, then from now on it may have had leave.
+  void note_leave();
+  void note_commit();
 
   // Running and stopping.
 
@@ -77,16 +114,18 @@ class Vm {
   void take_residence();
   // Lets a lent copy run before its round is settled, since no other copy ever can.
   void run_ahead();
-  bool was_let_run_ahead() const;  // In its present round, for a new agent to ask.
   // Keeps it stopped for an operator's decision, also under a later agent.
   void quarantine();
   bool alive() const { return execution_.alive(); }
-  // It has a process that nothing has killed, or is whole without one and will be given another.
+  // What an operator sees as `stopped`: only its disk is left, and it can be started from that.
+  bool powered_off() const { return disk() != nullptr && (!alive() || disk()->stays_off()); }
+  // It has a process that nothing has killed, or is whole without one and can be given another.
   bool runnable() const { return (alive() && !execution_.dying()) || outlives_process(); }
   // A copy that was not executing when its process died is whole, however long it takes to start
   // another.
-  bool outlives_process() const { return is_away() || awaits_process; }
-  bool whole() const { return alive() || outlives_process(); }
+  bool outlives_process() const { return (is_away() || awaits_process) && !mortal(); }
+  bool mortal() const { return !execution_.memory_outlives_process(); }
+  bool whole() const { return alive() || outlives_process() || powered_off() || saved; }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
   // It cannot touch memory, though if it was killed, it may have left a page half written.
@@ -113,6 +152,12 @@ class Vm {
   // For an operator, to follow "the VM is".
   std::string describe_activity() const;
 
+  // Until it resumes, such a guest has no process and no memory.
+  std::optional<Saved> saved;
+
+  // The guest that stands for the VM here since this one was powered off.
+  std::shared_ptr<const Vm> successor;
+
   // The migration that it is in, while that is under way.
   GuestObserver* observer = nullptr;
   void leave_migration();
@@ -131,7 +176,7 @@ class Vm {
   const std::unique_ptr<GuestInstance> instance_;
   Metadata& metadata_ = instance_->metadata();
   Execution& execution_ = instance_->execution();
-  GuestMemory& memory_ = instance_->memory();
+  GuestMemory* memory_ = &instance_->memory_and_disk();
   Output& output_ = instance_->output();
   const std::string name_ = metadata_.name.str();
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <list>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "migration/brake.h"
@@ -10,6 +10,7 @@
 #include "migration/participant.h"
 #include "migration/policy/credit.h"
 #include "migration/pulse.h"
+#include "migration/rota.h"
 #include "migration/transfer/page_readers.h"
 #include "migration/waits.h"
 
@@ -28,7 +29,7 @@ class Borrower {
   void tick(wire::Heartbeat& heartbeat);
   // With each handover: the largest checkpoint that the source can stage.
   void set_limit(uint32_t checkpoint_pages);
-  bool can_borrow() const;
+  bool can_borrow(GuestIndex guest) const;
   // Sets up a guest that is about to run on loan.
   void borrow(GuestIndex guest, uint32_t loan);
 
@@ -51,12 +52,16 @@ class Borrower {
 
   // The guest's loan is over. It keeps the limits that it has, for the caller to lift.
   void end(GuestIndex guest);
+  // The same, for one that has been told to pause, and will be rolled back.
+  void abandon(GuestIndex guest);
   // Drops what the paused guest has done since its last receipt, apart from the pages' bytes.
   // The replies that it holds stay held, since the source may have applied more than it has said.
   void roll_back(GuestIndex guest);
   // The source's last receipt says which. Those leave, and the other requests are sent home, where
   // they have left no trace. It may come before the rollback. False if it is for another loan.
   bool hear_last_receipt(GuestIndex guest, uint32_t loan, uint64_t number);
+  // That part of a rollback alone. Returns whether the last receipt has come.
+  bool settle_last_replies(GuestIndex guest);
   // An ordinary receipt that comes after the rollback still lets its replies go.
   void hear_late_receipt(GuestIndex guest, uint64_t number);
   // Without a last receipt nobody can tell whether they were executed, so their connections are
@@ -75,6 +80,7 @@ class Borrower {
 
   // The clients' waits, which are timed with or without a loan.
   void note_handover(GuestIndex guest, uint32_t loan);
+  bool was_handed_over(GuestIndex guest) const { return guests_[guest].last_loan > 0; }
   // As in Execution::set_lease.
   void note_lease(GuestIndex guest, Instant until, Instant turn_away_at);
   Instant turn_away_at(GuestIndex guest) const { return guests_[guest].turn_away_at; }
@@ -88,7 +94,7 @@ class Borrower {
   void retell_waits(GuestIndex guest) { guests_[guest].waits.retell(); }
 
   // On every tick, for a guest that has been handed over.
-  void check_life(GuestIndex guest);
+  void check_life(GuestIndex guest, Instant now);
   Pulse& pulse(GuestIndex guest) { return guests_[guest].pulse; }
   const Pulse& pulse(GuestIndex guest) const { return guests_[guest].pulse; }
 
@@ -108,6 +114,7 @@ class Borrower {
     bool last = false;
     bool repeat = false;
     std::optional<Instant> due_at;  // While it is in line.
+    Instant turn_at{};
     std::unique_ptr<Vm::Stop> stop;
     Instant stop_asked_at = kNever;  // Until its pages have been copied.
     uint64_t checkpoints_taken = 0;
@@ -115,6 +122,8 @@ class Borrower {
     // The guest's count of pages dirtied, at its last checkpoint and at the last acknowledged one.
     uint64_t dirtied_at_checkpoint = 0;
     uint64_t dirtied_at_acknowledgement = 0;
+    uint64_t debt = 0;    // Its part of `debt_`.
+    bool slowed = false;  // And of `slowed_`.
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     std::vector<PageNumber> rolled_back;
@@ -137,16 +146,20 @@ class Borrower {
 
   bool pack_checkpoints(Message& message);
   bool pack_padding(Message& message);
-  void queue_if_due(GuestIndex guest);
-  bool needs_checkpoint(GuestIndex guest) const;
+  void queue_if_due(GuestIndex guest, Instant now);
+  bool needs_checkpoint(GuestIndex guest, Instant now) const;
   void end_pause(GuestIndex guest);
   void follow_clock(const wire::Heartbeat& heartbeat);
   void settle_replies(GuestIndex guest);
-  void watch_clients(GuestIndex guest);
-  void set_polled(bool polled);
+  void watch_clients(GuestIndex guest) { watch_clients(guest, destination_.now()); }
+  void watch_clients(GuestIndex guest, Instant now);
+  void poll();
+  void begin_polling();
+  void count_debt(Guest& state, uint64_t debt, bool slowed);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
   void describe_parts(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint) const;
+  void void_noise(wire::Checkpoints& checkpoints, const PageReaders& pages);
   void keep_hashes(const wire::Checkpoints& checkpoints, std::span<const uint64_t> hashes);
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, PageReaders& pages);
 
@@ -158,7 +171,12 @@ class Borrower {
   const uint64_t audit_seed_;
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
-  std::list<GuestIndex> line_;
+  std::vector<GuestIndex> unheard_of_;             // Those of them that have no `known_by` yet.
+  std::set<std::pair<Instant, GuestIndex>> line_;  // By `turn_at`.
+  Rota polling_;
+  std::vector<GuestIndex> polled_;  // They need not ring, since the lane is about to look at them.
+  Rota crediting_;
+  std::vector<GuestIndex> to_credit_;  // Lent or acknowledged since the credit was last shared.
 
   std::optional<Duration> clock_offset_;  // This clock less the source's.
   Instant heartbeat_sent_at_ = kNever;    // The source's last.
@@ -169,6 +187,7 @@ class Borrower {
   bool has_idled_ = true;  // Since the last tick.
   uint32_t checkpoint_pages_ = 0;
   policy::Credit credit_{max_stall_};
+  uint64_t debt_ = 0;  // As of the last look at each guest.
   uint32_t slowed_ = 0;
   Duration paused_for_{};
   int64_t pauses_ = 0;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/units.h"
 #include "migration/codec.h"
 #include "migration/policy/admission.h"
 
@@ -13,9 +12,6 @@ namespace {
 
 using namespace protocol;
 using namespace protocol::destination_copy;
-
-// P4's second, less the time for which the source waits after a lease, and as much again to spare.
-constexpr Duration kLongestWaitNearby = 1s - 2 * kLeaseSlack;
 
 Terms terms_of(const Destination::Ticket& ticket) {
   Terms terms{.source = ticket.source,
@@ -44,7 +40,7 @@ Status Destination::handle(Lane, const Message& message) {
   if (header.heartbeat().link_proven()) prove_link();
   if (header.heartbeat().has_bandwidth_bits_per_s())
     new_bandwidth_ = header.heartbeat().bandwidth_bits_per_s();
-  if (header.has_heartbeat()) RETURN_IF_ERROR(end_silent_guests(header.heartbeat()));
+  if (header.has_heartbeat() && pulses_) RETURN_IF_ERROR(pulses_->hear(header.heartbeat()));
   if (is<Building, Receiving>(copy) && header.has_heartbeat()) {
     importer_->hear(header.heartbeat());
     borrower_->hear(header.heartbeat());
@@ -52,7 +48,7 @@ Status Destination::handle(Lane, const Message& message) {
   if (is<Building>(copy) && header.has_map()) return importer_->install(header.map());
   if (is<Building, Receiving>(copy) && header.has_frames())
     return importer_->land(header.frames(), message.payload);
-  if (is<Closed>(copy)) return ok();
+  if (is<Closed>(copy)) return homecoming_ ? on_last_receipt(header.applied()) : ok();
   if (!is<Receiving>(copy)) return reject_data(header);
   if (header.has_stale()) return importer_->forget(header.stale());
   if (header.has_handover()) return on_handover(header.handover());
@@ -63,14 +59,21 @@ Status Destination::handle(Lane, const Message& message) {
     borrower_->hear_late_receipt(guest, receipt.number());
   }
   borrower_->share_credit();
-  return header.applied().has_last() ? on_last_receipt(header.applied().last()) : ok();
+  return on_last_receipt(header.applied());
 }
 
-Status Destination::on_last_receipt(const wire::Applied::Last& last) {
+Status Destination::on_last_receipt(const wire::Applied& applied) {
+  if (!applied.has_last()) return ok();
+  const wire::Applied::Last& last = applied.last();
   ASSIGN_OR_RETURN(const GuestIndex guest, group().check(last.guest()));
-  if (borrower_->hear_last_receipt(guest, last.loan(), last.number()) && unasked_.erase(guest) > 0)
-    send_clients_home(guest);
+  clients_->hear_last_receipt(guest, last.loan(), last.number());
+  homecoming_->attend(guest);
   return ok();
+}
+
+Landed Destination::land_frames(const Message& message) {
+  Lander* const lander = lander_;
+  return lander != nullptr ? lander->land(message.header.frames(), message.payload) : Landed::kNo;
 }
 
 Status Destination::on_offer(const wire::Offer& offer) {
@@ -80,12 +83,15 @@ Status Destination::on_offer(const wire::Offer& offer) {
     valid = protocol_error("the offer is not the migration that the registry has");
   }
   if (!valid.ok()) {
-    send().mutable_refuse()->set_reason(message_of(valid));
+    wire::Refuse& refuse = *send().mutable_refuse();
+    refuse.set_reason(message_of(valid));
+    refuse.set_short_of_room(absl::IsResourceExhausted(valid));
     tell(Offered{});
     return valid;
   }
   table_entries_ = Receiver::table_entries(offer);
   importer_.emplace(*this, protocol_, offer);
+  lander_ = &importer_->lander();
   offered_at_ = now();
   wake(Duty::kWork);
   return ok();
@@ -93,15 +99,54 @@ Status Destination::on_offer(const wire::Offer& offer) {
 
 bool Destination::work() {
   if (!importer_) return false;
-  release_list();
+  if (pulses_) pulses_->tell_answers();
   // While frames are still being freed, the figures would be those of a moment ago.
   constexpr Duration kDismantlingWait = 2s;
   if (is<Waiting>(protocol_.state().copy)) {
     if (host().dismantling() && now() - offered_at_ <= kDismantlingWait) return false;
-    tell(Offered{importer_->offer().allows_withdrawal()});
-    pending_ = importer_->link();
+    tell(Offered{});
+    const Status fit = ticket_.disks ? ticket_.disks->admit(importer_->offer()) : ok();
+    disks_fit_ = {fit.code(), message_of(fit)};
+    pending_ = importer_->link(std::bind_front(&Destination::claim_prepared, this));
   }
-  return pending_ ? consider_offer() : importer_->work();
+  return pending_ ? consider_offer() : land_prepared_blocks() || importer_->work();
+}
+
+uint64_t Destination::claim_prepared(Receiver& receiver) {
+  const wire::Claim& claim = receiver.offer().claim();
+  if (!ticket_.prepared || !ticket_.refusal.empty()) return 0;
+  if (receiver.offer().dry_run())
+    return claim.copy() == ticket_.prepared->copy() ? claim.frames() : 0;
+  const std::optional<uint64_t> spared =
+      ticket_.prepared->claim(claim, [&](ShareId share, FrameId frame) REQUIRES(frames_lock) {
+        return receiver.link(share, frame);
+      });
+  claims_prepared_ = spared.has_value();
+  if (spared) receiver.adopt = std::bind_front(&PreparedStore::adopt, ticket_.prepared);
+  release_prepared();  // The migration may have ended meanwhile.
+  return spared.value_or(0);
+}
+
+// A guest that is built has its disk.
+bool Destination::land_prepared_blocks() {
+  if (!claims_prepared_ || !is<Receiving>(protocol_.state().copy)) return false;
+  Message message;
+  const bool packed = std::ranges::any_of(terms().all_guests(), [&](GuestIndex guest) {
+    return ticket_.prepared->pack_blocks(guest, message);
+  });
+  if (packed && is<Receiving>(protocol_.state().copy))
+    give_up_unless(importer_->land(message.header.frames(), message.payload));
+  release_prepared();
+  return packed;
+}
+
+void Destination::release_prepared() {
+  const State& copy = protocol_.state().copy;
+  if (!claims_prepared_ || is<Admitting, Building>(copy) ||
+      (is<Receiving>(copy) && ticket_.prepared->has_blocks()))
+    return;
+  claims_prepared_ = false;
+  ticket_.prepared->release();
 }
 
 // Returns false if it must be called again later.
@@ -109,9 +154,11 @@ bool Destination::consider_offer() {
   wire::Accept accept = *std::exchange(pending_, std::nullopt);
   if (!is<Admitting>(protocol_.state().copy)) return true;
 
-  const Result<bool> reserved = ticket_.refusal.empty()
-                                    ? importer_->admit(*accept.mutable_capacity())
-                                    : error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+  const Result<bool> reserved = [&]() -> Result<bool> {
+    if (!ticket_.refusal.empty()) return error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+    RETURN_IF_ERROR(Status(disks_fit_.first, disks_fit_.second));
+    return importer_->admit(*accept.mutable_capacity());
+  }();
   if (reserved.ok() && !*reserved) {
     pending_ = std::move(accept);
     return false;
@@ -119,20 +166,19 @@ bool Destination::consider_offer() {
   const Status admitted = [&]() -> Status {
     if (!reserved.ok() || importer_->offer().dry_run()) return reserved.status();
     RETURN_IF_ERROR(create_guests());
+    if (claims_prepared_) ticket_.prepared->discard();
     return importer_->place_shares();
   }();
   if (at_end(protocol_.state().copy)) return true;
   if (admitted.ok()) {
     tick();  // The source answers this heartbeat before its copy fills the path.
-    accept.set_retries_rounds(true);
-    accept.set_retries_groups(true);
-    accept.set_sounds_path(true);
     *send().mutable_accept() = accept_.emplace(std::move(accept));
     return true;
   }
   wire::Refuse& refuse = *send().mutable_refuse();
   *refuse.mutable_capacity() = accept.capacity();
   refuse.set_reason(message_of(admitted));
+  refuse.set_short_of_room(absl::IsResourceExhausted(admitted));
   give_up_unless(admitted);
   return true;
 }
@@ -141,18 +187,27 @@ Status Destination::create_guests() {
   const wire::Offer& offer = importer_->offer();
   for (size_t i = 0; const wire::Offer::Guest& offered : offer.guests()) {
     const Ticket::Guest& known = ticket_.guests[i++];
-    const Result<std::shared_ptr<Vm>> vm = host().create(
-        {known.name, known.id, known.epoch, offered.pages(), offered.boot(), Standing::kArriving});
+    Result<std::shared_ptr<Vm>> vm =
+        host().create({known.name, known.id, known.epoch, memory_pages(offered), offered.boot(),
+                       Standing::kArriving, &importer_->reservation()});
+    if (vm.ok() && (*vm)->memory().pages() != offered.pages()) {
+      host().destroy(**vm);
+      vm = protocol_error("VM {} has another disk than was offered", known.name);
+    }
     if (!vm.ok()) {
       for (const auto& made : group()) host().destroy(*made);
       return vm.status();
     }
     enlist(*vm);
     (*vm)->provenance().secret = offered.secret();
+    (*vm)->provenance().template_name = known.template_name;
     (*vm)->set_paused(offered.paused());
-    send_clients_home(index_of(**vm));
   }
+  if (ticket_.disks) ticket_.disks->provide(group());
   borrower_.emplace(*this, *importer_);
+  pulses_.emplace(*this, protocol_, *importer_, *borrower_);
+  clients_.emplace(*this, protocol_, *importer_, *borrower_);
+  homecoming_.emplace(*this, *importer_, *borrower_);
   tell(Admitted{});
   return ok();
 }
@@ -165,7 +220,7 @@ Status Destination::on_handover(const wire::Handover& handover) {
       const Status loaded = group()[guest]->execution().load_state(handed.state());
       if (!loaded.ok()) return protocol_error("{}", message_of(loaded));
     }
-    if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow()))
+    if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow(guest)))
       return protocol_error("VM {} cannot be lent like that", terms().name(guest));
     tell(HandedOver{guest, handed.loan(), handed.on_loan()});
   }
@@ -179,20 +234,22 @@ bool Destination::produce_more(Lane lane, Message& message) {
 }
 
 void Destination::on_tick(wire::Heartbeat& heartbeat) {
-  count_leases();
   watch_guests();
-  watch_pulses();
-  release_list();
-  report_overdue();
-  send_home_those_due();
-  renew_redirections();
-  keep_clients();
-  abandon_replies_due();
+  if (pulses_) pulses_->tick();
+  if (clients_) clients_->tick();
+  if (homecoming_) homecoming_->tick();
   if (beats()) tally(*heartbeat.mutable_tally());  // It tells each piece of news only once.
   may_renew_ |= beats();
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   heartbeat.set_registry_away(registry_away_);
+  if (ticket_.disks && beats()) heartbeat.set_base_arriving(ticket_.disks->take_progress());
+  for (const GuestIndex guest : group().indexes()) {
+    if (!at_end(protocol_.loan(guest)) &&
+        (!group()[guest]->execution().ready() ||
+         (claims_prepared_ && ticket_.prepared->has_blocks(guest))))
+      heartbeat.add_guests_unready(raw(guest));
+  }
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->tick(heartbeat);
   wake(Duty::kWork);
@@ -207,237 +264,11 @@ void Destination::on_new_link() {
     encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
     return;
   }
-  for (auto& [guest, unasked] : unasked_) unasked.returned_at = kNever;
+  if (clients_) clients_->on_new_link();
   wire::Resumed& resumed = *send().mutable_resumed();
   if (importer_) importer_->describe(resumed);
   if (accept_) *resumed.mutable_accept() = *accept_;
   tell(Reconnected{});
-}
-
-// The lease shows that the control lane works. This shows that the others do, and fast enough.
-void Destination::report_overdue() {
-  if (!borrower_) return;
-  // A guest that is returned waits on, while the news crosses whatever queue the way back has. But
-  // an agent that stands still looks like such a queue, and gets as long as the shortest lease.
-  const Duration longest = std::max(longest_lease() - unanswered_for(), kShortestLease);
-  const Instant limit =
-      now() - std::min(lease(), longest) - std::min<Duration>(borrower_->max_stall(), kLeaseSlack);
-  // A client's whole wait counts too. Nearby, it must end before it has used up the others' leases.
-  const Instant clients_limit =
-      now() - (may_be_nearby() ? kLongestWaitNearby - kLapseGrace : 2 * kLongestLease);
-  // With leave this costs the migration, so a sound commit is given time. A lease that runs out is
-  // something that the source sees for itself.
-  if (now() >= protocol_.state().facts.lease_end) leased_since_ = now();
-  const bool commit_is_late = now() - leased_since_ > lease() - kLeaseSlack;
-  for (const GuestIndex guest : group().indexes()) {
-    const destination_loan::State& loan = protocol_.loan(guest);
-    if (destination_loan::stays(loan) && !commit_is_late) continue;
-    // One that the source has recalled gets no more pages or receipts, and nobody waits for it.
-    const auto* const borrowed = std::get_if<destination_loan::Borrowed>(&loan);
-    if (borrowed != nullptr && borrowed->recalled) continue;
-    if (silent_.contains(guest) || waiting_since(guest) < limit ||
-        client_waiting_since(guest) < clients_limit)
-      tell(Overdue{guest});
-  }
-}
-
-// The news of a return may be held up in a queue, and the source then waits for the last lease that
-// it granted. So on a short path no lease is asked for that would keep a client waiting too long.
-Duration Destination::lease_wanted() const {
-  if (!borrower_ || !may_be_nearby()) return lease();
-  Instant since = now();
-  for (const GuestIndex guest : group().indexes())
-    since = std::min(since, client_waiting_since(guest));
-  return std::min({lease(), longest_lease(), since + kLongestWaitNearby - now()});
-}
-
-// Only of a loan that can be ended. A request may wait for a page, a lease and a receipt in turn.
-Instant Destination::client_waiting_since(GuestIndex guest) const {
-  const destination_loan::State& loan = protocol_.loan(guest);
-  const auto* const borrowed = std::get_if<destination_loan::Borrowed>(&loan);
-  if (borrowed != nullptr ? borrowed->has_leave || !borrowed->on_loan
-                          : !is<destination_loan::Returning>(loan))
-    return kNever;
-  return borrower_->client_waiting_since(guest);
-}
-
-Instant Destination::waiting_since(GuestIndex guest) const {
-  return std::min(importer_->waiting_since(guest).value_or(kNever),
-                  borrower_->waiting_since(guest).value_or(kNever));
-}
-
-// A guest that is silent is watched even after its loan, since it is not lent again meanwhile.
-void Destination::watch_pulses() {
-  if (!borrower_) return;
-  for (const GuestIndex guest : group().indexes()) {
-    if (!is<destination_loan::Borrowed, destination_loan::Returning, destination_loan::Revoking>(
-            protocol_.loan(guest)) &&
-        !silent_.contains(guest))
-      continue;
-    borrower_->check_life(guest);
-    hear_answer(guest);
-    const Duration silence = borrower_->pulse(guest).silent_for();
-    if (silence == 0s) silent_.erase(guest);
-    if (silence > lease()) silent_.insert(guest);
-    // The clients that were sent to it are let go only when its process is ended.
-    if (silence > kStuckLimit && !protocol_.state().facts.trouble) {
-      tell(GiveUp{
-          fmt::format("VM {} has shown no life on {} for {}; see whether its process is frozen",
-                      terms().name(guest), terms().destination, format_duration(kStuckLimit))});
-    }
-  }
-}
-
-// A copy that is only stopped might yet be taken over, so the source cannot run its own until etcd
-// has spoken. If that takes too long, the source's fresh word that it has the guest lets this one
-// be ended. To the protocol it has then died, as any may at any moment.
-Status Destination::end_silent_guests(const wire::Heartbeat& heartbeat) {
-  for (const uint32_t index : heartbeat.silent_guests_held()) {
-    ASSIGN_OR_RETURN(const GuestIndex guest, group().check(index));
-    const auto* const loan = std::get_if<destination_loan::Borrowed>(&protocol_.loan(guest));
-    Vm& vm = *group()[guest];
-    if (loan == nullptr || !loan->has_leave || unanswered_for() > lease() ||
-        borrower_->pulse(guest).silent_for() <= kRegistryWait || vm.execution().has_shown_life() ||
-        !vm.runnable())
-      continue;
-    spdlog::warn("migration={} VM {} shows no life, and is left to {}", id_, vm.name(),
-                 terms().source);
-    vm.execution().kill();
-    tell(Overdue{guest});
-    if (!vm.runnable()) tell(Died{guest});
-  }
-  return ok();
-}
-
-void Destination::call(GuestIndex guest) {
-  borrower_->pulse(guest).demand(group()[guest]->execution(), now());
-  called_.insert(guest);
-}
-
-void Destination::hear_answer(GuestIndex guest) {
-  if (!called_.contains(guest) || !has_answered(guest)) return;
-  called_.erase(guest);
-  importer_->note_life(guest);
-  if (!called_.empty()) return;
-  if (list_) wake(Duty::kWork);
-  wake(Duty::kAttend);
-}
-
-bool Destination::has_answered(GuestIndex guest) const {
-  return borrower_->pulse(guest).answered(group()[guest]->execution());
-}
-
-// A guest may have been stopped while the list was on its way, so each is woken once more.
-bool Destination::hold_list(const Listed& listed) {
-  if (std::exchange(list_, std::nullopt)) return false;  // It has been held.
-  const auto* const listing = std::get_if<destination_commit::Listing>(&protocol_.state().commit);
-  if (listing == nullptr || !may_withdraw(*listing, listed, protocol_.state().facts)) return false;
-  list_ = listed;
-  for (const GuestIndex guest : listing->progress.kept) call(guest);
-  wake(Duty::kWork);
-  return true;
-}
-
-// Once all have answered or one has failed, or the source could no longer take them back. The
-// guests may be taken over in this call, so nothing that has them in hand may make it.
-void Destination::release_list() {
-  if (!list_) return;
-  const auto* const listing = std::get_if<destination_commit::Listing>(&protocol_.state().commit);
-  if (listing != nullptr && protocol_.state().facts.peer_present()) {
-    Guests unheard = listing->progress.kept;
-    std::erase_if(unheard, [&](GuestIndex guest) { return has_answered(guest); });
-    for (const GuestIndex guest : unheard) {
-      if (silent_.contains(guest)) list_->silent.push_back(guest);
-    }
-    const auto alive = [&](GuestIndex guest) { return group()[guest]->alive(); };
-    if (!unheard.empty() && list_->silent.empty() && std::ranges::all_of(unheard, alive)) return;
-  }
-  tell(*list_);
-  wake(Duty::kAttend);
-}
-
-// The list of arrivals is held back for a guest that has shown no life since its commit won, or for
-// a whole group that has lost one, so that the source takes them back. That outlasts a redial, but
-// not a source that has gone silent, since the copies here may then be the only ones.
-std::optional<Request> Destination::registry_request() const {
-  if (list_) return std::nullopt;
-  std::optional<Request> request = protocol_.registry_request(look());
-  const auto* const list = request ? std::get_if<List>(&*request) : nullptr;
-  const Facts& facts = protocol_.state().facts;
-  const bool in_touch = facts.peer_present() || (suspended() && now() - heard_at() < kSilenceLimit);
-  if (list == nullptr || list->arrivals.empty() || !in_touch) return request;
-  if (list->round.number == 0 && list->arrivals != list->round.guests) return Read{list->round};
-  if (std::ranges::all_of(list->arrivals, [&](GuestIndex guest) { return has_answered(guest); }))
-    return request;
-  if (facts.trouble) return Read{list->round};
-  return std::nullopt;
-}
-
-// The source counts each lease from no later than the last that this host has heard from it. One
-// may outlast the next, which can be shorter.
-Instant Destination::count_leases() {
-  return leases_over_at_ = std::max(leases_over_at_, heard_at() + lease());
-}
-
-// A source that has answered a later heartbeat has had the Returned, which was on the same lane.
-// One that is silent stops sending clients here with its lease, unless it has given leave.
-void Destination::send_home_those_due() {
-  std::erase_if(unasked_, [&](const auto& entry) {
-    const auto& [guest, unasked] = entry;
-    const bool due = now() - unanswered_for() > unasked.returned_at ||
-                     (now() >= unasked.lease_over_at && !importer_->may_have_leave(guest));
-    if (due) send_clients_home(guest);
-    return due;
-  });
-}
-
-// A source that has had the Returned has sent its last receipt, if it is of a release that does so,
-// unless it has a leave to take back first.
-void Destination::abandon_replies_due() {
-  std::erase_if(unsettled_, [&](const auto& entry) {
-    const auto& [guest, unsettled] = entry;
-    const bool due =
-        !link_up() || now() >= unsettled.turn_away_at ||
-        (now() - unanswered_for() > unsettled.returned_at && !importer_->may_have_leave(guest));
-    if (due) borrower_->abandon_replies(guest);
-    return due;
-  });
-}
-
-// Late answers shorten a lease twice over. But a source that does answer will say what has become
-// of each request, so clients are turned away only once it has not for as long as a whole lease.
-Instant Destination::patient_until(Instant lapse) const {
-  return link_up() ? std::max(lapse, now() - unanswered_for() + lease() + kLapseGrace) : lapse;
-}
-
-// So will one whose answers still come, however late. A broken request is worse than a late one, so
-// that is waited for as long as P4 lets a client wait on any path. One that is only heard may be
-// deaf, and gets no longer than P4 allows on this path.
-Instant Destination::hopeful_until(GuestIndex guest) const {
-  if (!link_up() || destination_loan::stays(protocol_.loan(guest))) return {};
-  constexpr Duration kLongestWait = 3 * kLongestLease;
-  const Duration longest = may_be_nearby() ? kLongestWaitNearby + kLeaseSlack : kLongestWait;
-  const Instant since = std::min(now(), borrower_->client_waiting_since(guest));
-  const Instant answers_until = answer_came_at() + lease() + kLapseGrace - kLeaseSlack / 2;
-  return std::max(std::min(answers_until, since + kLongestWait),
-                  std::min(heard_at() + kShortestLease, since + longest));
-}
-
-// Of guests whose leases are over, and which are about to turn their clients away.
-void Destination::keep_clients() {
-  if (!borrower_) return;
-  for (const GuestIndex guest : group().indexes()) {
-    const Instant due_at = borrower_->turn_away_at(guest);
-    if (due_at <= now() || due_at > now() + kLeaseSlack) continue;
-    const auto unsettled = unsettled_.find(guest);
-    if (unsettled == unsettled_.end() && is<destination_loan::Arriving>(protocol_.loan(guest)))
-      continue;
-    const Instant turn_away_at = hopeful_until(guest);
-    if (turn_away_at <= due_at) continue;
-    group()[guest]->execution().set_lease(Instant{}, turn_away_at);
-    borrower_->note_lease(guest, Instant{}, turn_away_at);
-    if (unsettled != unsettled_.end()) unsettled->second.turn_away_at = turn_away_at;
-  }
 }
 
 void Destination::guest_signalled(Vm& vm) {
@@ -446,7 +277,7 @@ void Destination::guest_signalled(Vm& vm) {
   if (!borrower_) return;
   importer_->guest_signalled(guest);
   borrower_->review(guest);
-  hear_answer(guest);
+  pulses_->listen(guest);
 }
 
 void Destination::guest_exited(Vm& vm) {
@@ -469,7 +300,8 @@ void Destination::tally(wire::Tally& tally) {
   if (!borrower_) return;
   tally.set_guests_slowed(borrower_->guests_slowed());
   tally.set_checkpoint_pause_us(borrower_->checkpoint_pause() / 1us);
-  for (const GuestIndex guest : silent_) tally.add_guests_silent(raw(guest));
+  for (const GuestIndex guest : protocol_.state().facts.signs.silent)
+    tally.add_guests_silent(raw(guest));
   for (const GuestIndex guest : group().indexes())
     borrower_->tell_waits(guest, *tally.mutable_waits());
 }
@@ -498,8 +330,6 @@ uint64_t Destination::idle_frames() const {
 // What the protocol orders.
 
 void Destination::step(const Event& event) {
-  const auto* const listed = std::get_if<Listed>(&event);
-  if (listed != nullptr && hold_list(*listed)) return;
   const size_t awaited = stopping_.size();
   const std::vector<Effect> effects = advance(protocol_, event);
   // Should this agent die between two guests of a round, the next must find all of them.
@@ -513,6 +343,7 @@ void Destination::step(const Event& event) {
   for (const Effect& effect : effects)
     std::visit([this](const auto& each) { carry_out(each); }, effect);
   if (importer_ && at_end(protocol_.state().copy)) importer_->close();
+  release_prepared();
   if (stopping_.size() > awaited) watch_guests();
 }
 
@@ -537,24 +368,10 @@ void Destination::carry_out(Borrow borrow) {
   importer_->seal(borrow.guest, borrow.loan);
   borrower_->note_handover(borrow.guest, borrow.loan);
   if (borrow.on_loan) borrower_->borrow(borrow.guest, borrow.loan);
-  vm.execution().set_lease(Instant{}, kNever);  // The last loan's would turn its clients away.
-  vm.output().stop_redirecting();
-  unasked_.erase(borrow.guest);
-  unsettled_.erase(borrow.guest);
+  clients_->welcome(borrow.guest);
   held_still_.erase(borrow.guest);
   vm.start();
-  call(borrow.guest);
-}
-
-void Destination::carry_out(SetLease lease) {
-  const Instant turn_away_at =
-      std::max(patient_until(lease.turn_away_at), hopeful_until(lease.guest));
-  group()[lease.guest]->execution().set_lease(lease.until, turn_away_at);
-  borrower_->note_lease(lease.guest, lease.until, turn_away_at);
-}
-
-void Destination::carry_out(ReleaseOutput output) {
-  borrower_->release(output.guest, output.checkpoint);
+  pulses_->call(borrow.guest);
 }
 
 void Destination::carry_out(TakeLastCheckpoint take) {
@@ -565,60 +382,32 @@ void Destination::carry_out(TakeLastCheckpoint take) {
 void Destination::carry_out(Pause pause) {
   // If it had leave, that is void. None of its round may be rolled back while another still seems
   // to have it, or the next agent would take both for whole.
-  std::atomic<Standing>& standing = group()[pause.guest]->metadata().standing;
-  if (standing == Standing::kInDoubt) standing = Standing::kArriving;
+  Vm& vm = *group()[pause.guest];
+  if (vm.is<copy_state::InDoubt>()) vm.become(copy_state::Arriving{});
   hold_still(pause.guest);
-  borrower_->end(pause.guest);
+  borrower_->abandon(pause.guest);
   stopping_.insert(pause.guest);
 }
 
-void Destination::carry_out(SendHome home) {
-  unasked_.erase(home.guest);
-  send_clients_home(home.guest);
-}
-
 void Destination::carry_out(RollBack roll_back) {
-  Vm& vm = *group()[roll_back.guest];
-  vm.metadata().migration = id_;  // Its round may have been aborted.
-  // By then a source that is cut off is running the guest, and to hold its clients only stalls
-  // them.
-  const Instant turn_away_at =
-      std::max(patient_until(protocol_.state().facts.lease_end + kLapseGrace) - kLeaseSlack / 2,
-               hopeful_until(roll_back.guest));
-  vm.execution().set_lease(Instant{}, turn_away_at);
-  borrower_->note_departure(roll_back.guest, turn_away_at);
-  if (vm.output().redirected()) borrower_->note_sent_home(roll_back.guest);
-  borrower_->roll_back(roll_back.guest);
-  unsettled_[roll_back.guest] = {now(), turn_away_at};
+  group()[roll_back.guest]->metadata().migration = id_;  // Its round may have been aborted.
+  clients_->obey(roll_back);
   importer_->unseal(roll_back.guest);
   withdraw_digests(roll_back.guest);
-  if (!vm.output().redirected()) unasked_[roll_back.guest] = {now(), count_leases() + kLeaseSlack};
   wake(Duty::kWork);
+}
+
+void Destination::carry_out(Kill kill) {
+  Vm& vm = *group()[kill.guest];
+  spdlog::warn("migration={} VM {} shows no life, and is left to {}", id_, vm.name(),
+               terms().source);
+  vm.execution().kill();
+  if (!vm.runnable()) tell(Died{kill.guest});
 }
 
 void Destination::hold_still(GuestIndex guest) {
   held_still_.try_emplace(guest, *group()[guest]);
   borrower_->note_stop(guest);
-}
-
-void Destination::send_clients_home(GuestIndex guest) {
-  name_home(guest);
-  if (borrower_) borrower_->note_sent_home(guest);
-}
-
-// Once the source no longer answers, the guest may leave it, and its address go to another VM.
-void Destination::name_home(GuestIndex guest) {
-  const Instant answered_at = now() - unanswered_for();
-  group()[guest]->output().redirect(importer_->home_of(guest), answered_at + kLongestRedirect);
-}
-
-void Destination::renew_redirections() {
-  if (!borrower_ || now() - redirections_renewed_at_ < 1s) return;
-  redirections_renewed_at_ = now();
-  for (const GuestIndex guest : group().indexes()) {
-    if (!destination_loan::at_end(protocol_.loan(guest)) && group()[guest]->output().redirected())
-      name_home(guest);
-  }
 }
 
 void Destination::carry_out(SetExpiry expiry) {
@@ -627,13 +416,8 @@ void Destination::carry_out(SetExpiry expiry) {
 
 // Out of line, so that a debugger can stop an agent between two guests of a round.
 [[gnu::noinline]] void Destination::carry_out(NoteRound noted) {
-  group()[noted.guest]->metadata().standing = Standing::kInDoubt;
-  leased_since_ = now();
-}
-
-void Destination::carry_out(NoteCommit noted) {
-  obey(noted);
-  call(noted.guest);
+  group()[noted.guest]->become(copy_state::InDoubt{});
+  clients_->note_leave();
 }
 
 void Destination::carry_out(Resume resume) {
@@ -643,14 +427,29 @@ void Destination::carry_out(Resume resume) {
   dismiss(*group()[resume.guest]);
 }
 
+void Destination::carry_out(Destroy destroy) {
+  homecoming_->end_copy(destroy.guest);
+  note_given_up(destroy.guest);
+}
+
+void Destination::carry_out(Quarantine quarantine) {
+  obey(quarantine);
+  note_given_up(quarantine.guest);
+}
+
+void Destination::note_given_up(GuestIndex guest) {
+  borrower_->note_departure(guest, kNever);
+  borrower_->note_sent_home(guest);
+  let_go(guest);
+  stopping_.insert(guest);
+}
+
 void Destination::let_go(GuestIndex guest) {
-  if (importer_) importer_->finish(guest);
+  importer_->finish(guest);
   held_still_.erase(guest);
-  unasked_.erase(guest);
-  unsettled_.erase(guest);
-  silent_.erase(guest);
-  called_.erase(guest);
-  if (borrower_) borrower_->end(guest);
+  clients_->forget(guest);
+  pulses_->forget(guest);
+  borrower_->end(guest);
 }
 
 // The end.
@@ -688,7 +487,8 @@ std::optional<Abort> Destination::last_word() const {
 
 bool Destination::finished() const {
   // The source hangs up first, so that the last word is sure to reach it.
-  return protocol_.finished() && !link_up() && (!importer_ || importer_->tidy());
+  return protocol_.finished() && !link_up() && (!importer_ || importer_->tidy()) &&
+         (!homecoming_ || homecoming_->over());
 }
 
 void Destination::free_tables() {

@@ -7,25 +7,42 @@
 #include <vector>
 
 #include "migration/borrower.h"
+#include "migration/clients.h"
+#include "migration/homecoming.h"
 #include "migration/importer.h"
 #include "migration/participant.h"
+#include "migration/prepared/store.h"
+#include "migration/pulses.h"
 
 namespace caravan {
 
 // The destination's end of a migration. Its Importer builds the guests and fills their memory, and
-// its Borrower sends back what they write on loan.
+// its Borrower sends back what they write on loan. Pulses and Clients watch them meanwhile.
 //
 // It gives way to its residents only until it has leave. From then on its guests may have no other
 // copy, so they stay, and a resident that finds no frame waits. While it has no link, it gives way
 // to other migrations too.
 class Destination final : public Participant, public Reclaimable {
  public:
+  // Gives the guests their disks, which a migration then fills like their memory.
+  class Disks {
+   public:
+    virtual ~Disks() = default;
+    // Fails if the host has no room for them. It may release the lock.
+    virtual Status admit(const wire::Offer& offer) = 0;
+    // A guest does not boot until this has been done, in the background.
+    virtual void provide(const Group& group) = 0;
+    // Whether more of a base has come since the last call.
+    virtual bool take_progress() = 0;
+  };
+
   // What the registry says of the migration.
   struct Ticket {
     struct Guest {
       std::string name;
       VmId id;
       Epoch epoch;  // After the commit.
+      std::string template_name;
     };
 
     std::string id;
@@ -35,13 +52,17 @@ class Destination final : public Participant, public Reclaimable {
     std::string refusal;        // Why this host takes no guests just now.
     uint64_t source_incarnation = 0;
     Duration resume_within{};
+    std::shared_ptr<Disks> disks;             // Null if the host keeps none.
+    std::shared_ptr<PreparedStore> prepared;  // The source's copy, if this host has one.
   };
 
   Destination(Hypervisor& host, Ticket ticket, Wake wake);
   ~Destination() override { host().remove_reclaimable(*this); }
 
   bool work() override;
-  std::optional<protocol::Request> registry_request() const override;
+  std::optional<protocol::Request> registry_request() const override {
+    return protocol_.registry_request(look());
+  }
   bool finished() const override;
   bool sends_memory() const override { return false; }
 
@@ -60,24 +81,16 @@ class Destination final : public Participant, public Reclaimable {
   void free_tables();
 
  private:
-  // A guest that was returned without a recall, so that the source may still send its clients here.
-  struct Unasked {
-    Instant returned_at;    // Or kNever, if the Returned may have been lost with its link.
-    Instant lease_over_at;  // The source's, at the latest.
-  };
-
-  // A guest that has been rolled back, and may hold replies until the source's last receipt.
-  struct Unsettled {
-    Instant returned_at;
-    Instant turn_away_at;
-  };
-
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
+  Landed land_frames(const Message& message) override;
+  void hear_lander() override {
+    if (importer_) importer_->hear_lander();
+  }
   void on_tick(wire::Heartbeat& heartbeat) override;
   void on_new_link() override;
-  Duration lease_wanted() const override;
+  Duration lease_wanted() const override { return clients_ ? clients_->lease_wanted() : lease(); }
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override;
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
@@ -86,79 +99,58 @@ class Destination final : public Participant, public Reclaimable {
   uint64_t table_entries() const override { return table_entries_; }
 
   Status on_offer(const wire::Offer& offer);
+  uint64_t claim_prepared(Receiver& receiver);
+  bool land_prepared_blocks();
+  void release_prepared();
   bool consider_offer();
   Status create_guests();
   Status on_handover(const wire::Handover& handover);
-  Status on_last_receipt(const wire::Applied::Last& last);
+  Status on_last_receipt(const wire::Applied& applied);
   void watch_guests();
-  void report_overdue();
-  Instant waiting_since(GuestIndex guest) const;  // For a page or a receipt. Or kNever.
-  Instant client_waiting_since(GuestIndex guest) const;
-  void watch_pulses();
-  Status end_silent_guests(const wire::Heartbeat& heartbeat);
-  void call(GuestIndex guest);
-  void hear_answer(GuestIndex guest);
-  bool has_answered(GuestIndex guest) const;
-  bool hold_list(const protocol::Listed& listed);
-  void release_list();
-  Instant count_leases();
-  void send_home_those_due();
-  void abandon_replies_due();
-  Instant patient_until(Instant lapse) const;
-  Instant hopeful_until(GuestIndex guest) const;
-  void keep_clients();
   void tally(wire::Tally& tally);
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Borrow borrow);
-  void carry_out(protocol::SetLease lease);
+  void carry_out(protocol::SetLease lease) { clients_->obey(lease); }
   void carry_out(protocol::SetExpiry expiry);
-  void carry_out(protocol::ReleaseOutput output);
+  void carry_out(protocol::ReleaseOutput output) {
+    borrower_->release(output.guest, output.checkpoint);
+  }
   void carry_out(protocol::RepeatCheckpoints repeat) { borrower_->repeat(repeat.guest); }
   void carry_out(protocol::TakeLastCheckpoint take);
   void carry_out(protocol::Pause pause);
-  void carry_out(protocol::SendHome home);
+  void carry_out(protocol::SendHome home) { clients_->obey(home); }
   void carry_out(protocol::RollBack roll_back);
   void carry_out(protocol::NoteRound noted);
-  void carry_out(protocol::NoteCommit noted);
+  void carry_out(protocol::Call call) { pulses_->call(call.guest); }
+  void carry_out(protocol::Kill kill);
+  void carry_out(protocol::HangUp) { link_up_ = false; }
   void carry_out(protocol::Resume resume);
-  void carry_out(protocol::Destroy destroy) { give_up_copy(destroy); }
-  void carry_out(protocol::Quarantine quarantine) { give_up_copy(quarantine); }
+  void carry_out(protocol::Destroy destroy);
+  void carry_out(protocol::Quarantine quarantine);
   void carry_out(const auto& order) { obey(order); }
-  void give_up_copy(const auto& order) {
-    if (borrower_) {
-      borrower_->note_departure(order.guest, kNever);
-      borrower_->note_sent_home(order.guest);
-    }
-    obey(order);
-    let_go(order.guest);
-    stopping_.insert(order.guest);
-  }
+  void note_given_up(GuestIndex guest);
   void hold_still(GuestIndex guest);
-  void send_clients_home(GuestIndex guest);
-  void name_home(GuestIndex guest);
-  void renew_redirections();
   void let_go(GuestIndex guest);
 
   const Ticket ticket_;
   protocol::DestinationProtocol protocol_;
-  std::optional<Importer> importer_;  // From the offer on.
-  std::optional<Borrower> borrower_;  // From the admission on.
+  std::optional<Importer> importer_;       // From the offer on.
+  std::atomic<Lander*> lander_ = nullptr;  // The importer's.
+  // These four are there from the admission on, and so for every order about a guest.
+  std::optional<Borrower> borrower_;
+  std::optional<Pulses> pulses_;
+  std::optional<Clients> clients_;
+  std::optional<Homecoming> homecoming_;
   Instant offered_at_{};
-  Instant redirections_renewed_at_{};
+  std::pair<Code, std::string> disks_fit_;
   uint64_t table_entries_ = 0;
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.
   std::optional<wire::Accept> accept_;
-  std::map<GuestIndex, Unasked> unasked_;  // Until their clients are sent home.
-  std::map<GuestIndex, Unsettled> unsettled_;
-  std::set<GuestIndex> silent_;           // Their processes have shown no life for a lease.
-  std::set<GuestIndex> called_;           // To show life, at their handover or their commit.
-  std::optional<protocol::Listed> list_;  // Until its guests have shown life since it came.
-  Instant leases_over_at_{};      // All that the source can have granted, even if it went unheard.
-  Instant leased_since_{};        // Without a break, and since the last leave.
   uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.
+  bool claims_prepared_ = false;  // Until the tables hold its frames.
   bool registry_away_ = false;
   bool may_renew_ = true;  // A narrow path has room for no more requests than heartbeats.
 };

@@ -4,6 +4,8 @@
 
 #include "base/units.h"
 #include "migration/policy/checkpoints.h"
+#include "migration/policy/deadline_planner.h"
+#include "migration/policy/wave_planner.h"
 
 namespace caravan {
 namespace {
@@ -29,17 +31,24 @@ bool rests(const Participant& source, const protocol::source_loan::State& loan) 
 }  // namespace
 
 Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol,
-                   const api::MigrationOptions& options, uint64_t audit_seed)
+                   const api::MigrationOptions& options, uint64_t audit_seed,
+                   policy::PlannerMaker make_planner, const Countdown::Setting& setting)
     : source_(source),
       protocol_(protocol),
       audit_seed_(audit_seed),
-      sender_(source.host(), group_, !options.no_sharing()),
+      copies_ahead_(options.mode() != api::MigrationOptions::POSTCOPY),
+      sender_(source.host(), group_, !options.no_sharing(), options.has_deadline()),
       guests_(group_.size()),
       gauge_(options.bandwidth_bits_per_s()),
       situation_{.guests = PerGuest<policy::GuestFigures>(group_.size())},
-      planner_(options.mode(), options.commit_each()) {}
+      planner_(options.has_deadline()
+                   ? std::make_unique<policy::DeadlinePlanner>(options.mode(), group_.size())
+                   : make_planner(options.mode(), options.commit_each())) {
+  if (options.has_deadline()) countdown_.emplace(source, options.deadline(), setting, situation_);
+}
 
 bool Exporter::survey_some() {
+  if (sender_.may_survey()) source_.wake(Duty::kWork);
   if (!sender_.surveyed()) return sender_.survey_some();
   send_offer();
   return true;
@@ -50,26 +59,27 @@ void Exporter::send_offer() {
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
     vm.sample(source_.now());  // It may have begun to run since the host last looked.
-    guests_[guest].private_pages = pages_left(guest);
-    guests_[guest].once_shared = vm.memory().pages() - pages_left(guest) + vm.splits();
-    situation_.guests[guest].pages = vm.memory().pages();
+    guests_[guest].private_pages = pages_left(guest) - sender_.disk_pages(guest);
+    guests_[guest].once_shared = vm.memory().memory_pages() - private_pages(guest) + vm.splits();
+    situation_.guests[guest].pages = vm.memory().memory_pages() + sender_.disk_pages(guest);
+    situation_.footprint += sender_.disk_pages(guest);
+    situation_.guests[guest].lendable = vm.lending() != nullptr;
+    situation_.heavy |= vm.heavy();
     *offer_.add_growth() = growth(guest);
     offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
-  situation_.footprint = sender_.footprint();
+  situation_.footprint += sender_.footprint();
   situation_.max_stall = max_stall();
+  situation_.lendable = group_.lendable();
   if (!group_.lendable() ||
       policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0) {
     const char* const why = group_.lendable() ? "the source has no frames to spare for a loan"
                                               : "these VMs cannot be lent";
-    if (const Status fits = planner_.check_stop(situation_, why); !fits.ok())
+    if (const Status fits = planner_->check_stop(situation_, why); !fits.ok())
       return source_.tell(protocol::GiveUp{message_of(fits), protocol::Verdict::kRefused});
   }
   offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
   offer_.set_max_stall_us(max_stall() / 1us);
-  constexpr uint32_t kDigestSliceBlocks = 128;  // They take 20 ms at the lowest `--bandwidth`.
-  offer_.set_digest_slice_blocks(kDigestSliceBlocks);
-  offer_.set_allows_withdrawal(true);
   offer_.set_audit_seed(audit_seed_);
   offer_.set_dry_run(source_.terms().dry_run);
   offer_.set_commit_each(source_.terms().commit_each);
@@ -85,12 +95,38 @@ wire::Growth Exporter::growth(GuestIndex guest) const {
 Status Exporter::accept(const wire::Accept& accept) {
   growth_.emplace(offer_, accept.capacity());
   admitted_at_ = source_.now();
-  return sender_.accept(accept);
+  RETURN_IF_ERROR(sender_.accept(accept));
+  if (countdown_) put_in_order();
+  return ok();
+}
+
+void Exporter::put_in_order() {
+  for (const GuestIndex guest : group_.indexes())
+    situation_.guests[guest].splits_per_s = group_[guest]->splits_per_s();
+  situation_.order = sender_.take_turns(
+      [guests = situation_.guests, link = gauge_.pages_per_s()](policy::Sharing sharing) {
+        for (const GuestIndex guest : guests.indexes()) {
+          sharing.guests[guest].priority = guests[guest].priority;
+          sharing.guests[guest].growth = guests[guest].splits_per_s / link;
+        }
+        return policy::order_of_turns(sharing);
+      });
+  for (const GuestIndex guest : group_.indexes()) note_backlog(guest);
+  situation_.link = {gauge_.pages_per_s()};
+  admitted_at_ = source_.now();
+}
+
+void Exporter::count_down() {
+  using enum Countdown::Stage;
+  const bool hindered = paused_ || protocol_.suspended() || protocol_.state().facts.trouble;
+  countdown_->tick(hindered ? kHindered : in<Surveying, Offering>() ? kCounting : kSending);
+  source_.wake(Duty::kSendBulk);  // Its turn may have come.
 }
 
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
   const Instant now = source_.now();
   sender_.settle_up_to(heartbeat.stamps_settled());
+  if (in<SendingMaps>()) source_.wake(Duty::kSendBulk);  // More guests may have their tables.
   if (heartbeat.link_proven()) source_.prove_link();
   guests_slowed_ = heartbeat.tally().guests_slowed();
   return_gauge_.hear({.bytes = source_.bytes_received(),
@@ -99,12 +135,22 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
                       .backlogged = heartbeat.backlogged(),
                       .round_trip = source_.round_trip()},
                      now);
-  const bool sending = in<SendingMaps, Copying>() && !paused_ && sender_.frames_left() > 0;
+  const bool sending =
+      in<SendingMaps, Copying>() && !paused_ && !held() && sender_.frames_left() > 0;
+  if (countdown_) {
+    // While the destination builds its tables, the shares may have run out.
+    const bool busy =
+        (in<Probing>() && !held()) || (sending && (in<Copying>() || sender_.shares_left() > 0));
+    countdown_->delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()),
+                          busy && (in<Probing>() || sender_.maps_left() == 0));
+    if (held()) gauge_.start_again();
+  }
   if (sending || in<Probing>()) {
     gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()),
                      source_.round_trip(), now);
   }
-  if (!sending || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();
+  // Under a deadline, each guest that commits before the destination is full is one more saved.
+  if (!sending || countdown_ || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();
   policy::GrowthWatch::Progress progress{sender_.frames_left(), gauge_.pages_per_s()};
   // A lent guest splits nothing here, so its rate fades and it drops out of the forecast.
   for (const GuestIndex guest : group_.indexes()) progress.group.push_back(growth(guest));
@@ -129,16 +175,27 @@ void Exporter::resume(const wire::Resumed& resumed) {
   situation_.shares_left = sender_.shares_left();
   fetched_.clear();
   gauge_.start_again();
+  if (!countdown_ || !admitted()) return;
+  countdown_->delivered(0, /*busy=*/false);
+  for (const GuestIndex guest : group_.indexes()) note_backlog(guest);
+}
+
+void Exporter::set_bandwidth(uint64_t bits_per_s) {
+  gauge_.set_bandwidth(bits_per_s);
+  if (countdown_) countdown_->forget_rate();
 }
 
 void Exporter::set_paused(bool paused) {
   if (std::exchange(paused_, paused) == paused) return;
   for (const GuestIndex guest : group_.indexes()) follow(guest);
   gauge_.start_again();
+  source_.wake(Duty::kSendControl);
   source_.wake(Duty::kSendBulk);
 }
 
 void Exporter::harvest(policy::Staging staging) {
+  if (countdown_) count_down();
+  if (countdown_ && in<SendingMaps>()) measure(staging);  // The forecast cannot wait.
   if (!in<Probing, Copying>()) return;
   if (!linked() || paused_) return throttle(std::nullopt);
   // The first harvest finds all that was written since the survey, and may take several ticks.
@@ -147,13 +204,13 @@ void Exporter::harvest(policy::Staging staging) {
     const GuestIndex guest{static_cast<uint32_t>(harvests_++ % group_.size())};
     if (place_of(protocol_.loan(guest)) != policy::Place::kHome) continue;
     const uint32_t fresh = sender_.harvest(guest, stale_);
-    if (throttle_) throttle_->charge(guest, fresh);
+    if (throttle_ && planner_->is_rationed(guest)) throttle_->charge(guest, fresh);
   }
   measure(staging);
-  recalls_ = planner_.review(situation_);
+  recalls_ = planner_->review(situation_);
   if (in<Probing>()) return end_dry_run_if_due();
   throttle(protocol_.state().facts.trouble || waiting_ ? std::nullopt
-                                                       : planner_.ration(situation_));
+                                                       : planner_->ration(situation_));
   send_stale();
 }
 
@@ -193,6 +250,7 @@ void Exporter::measure(policy::Staging staging) {
 void Exporter::note_backlog(GuestIndex guest) {
   policy::GuestFigures& figures = situation_.guests[guest];
   figures.backlog = pages_left(guest);
+  figures.shares = sender_.shares_left(guest);
   for (int heat = 0; heat < kHeats; ++heat)
     figures.by_heat[heat] = sender_.backlog(guest).count(heat);
 }
@@ -210,13 +268,20 @@ void Exporter::throttle(std::optional<double> ration) {
     Vm& vm = *group_[guest];
     const uint64_t dirtied = vm.memory().pages_dirtied();
     if (place_of(protocol_.loan(guest)) == policy::Place::kReturning) continue;
+    if (!planner_->is_rationed(guest)) {
+      vm.execution().set_dirty_limit(Execution::kUnlimited);
+      continue;
+    }
     if (dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
     guests_[guest].brake.set(vm, dirtied + throttle_->allowance(guest), source_.now());
   }
 }
 
 void Exporter::end_dry_run_if_due() {
-  if (source_.now() - *admitted_at_ <= policy::probe_time(source_.round_trip())) return;
+  const bool awaits_forecast = countdown_ && !countdown_->has_forecast();
+  const Duration time =
+      policy::probe_time(source_.round_trip()) + (awaits_forecast ? kSilenceLimit : 0s);
+  if (source_.now() - *admitted_at_ <= time) return;
   const Status fits = growth_->check_offer(gauge_.pages_per_s(), source_.terms().destination);
   source_.tell(protocol::GiveUp{
       message_of(fits), fits.ok() ? protocol::Verdict::kFits : protocol::Verdict::kRefused});
@@ -225,7 +290,7 @@ void Exporter::end_dry_run_if_due() {
 policy::Guests Exporter::due(bool may_hand_over) {
   if (!in<Copying>() || !linked()) return {};
   situation_.may_hand_over = may_hand_over;
-  policy::Guests due = planner_.due(situation_);
+  policy::Guests due = planner_->due(situation_);
   std::erase_if(due, [&](GuestIndex guest) {
     return rests(source_, protocol_.loan(guest)) ||
            !guests_[guest].brake.lets_go(*group_[guest], source_.now());
@@ -237,6 +302,9 @@ void Exporter::follow(GuestIndex guest) {
   situation_.guests[guest].place =
       paused_ ? policy::Place::kReturning : place_of(protocol_.loan(guest));
   situation_.guests[guest].rests = rests(source_, protocol_.loan(guest));
+  const auto* const gone = std::get_if<protocol::source_loan::Gone>(&protocol_.loan(guest));
+  if (countdown_ && gone != nullptr && gone->moved && !group_[guest]->metadata().quarantined)
+    countdown_->note_moved(guest);
 }
 
 void Exporter::hand_over(GuestIndex guest) {
@@ -258,17 +326,38 @@ void Exporter::send_stale() {
 bool Exporter::produce(Lane lane, Message& message) {
   if (!linked()) return false;
   if (lane == Lane::kControl) return in<Copying>() && pack_fetched(message);
-  if (paused_) return false;
-  if (in<SendingMaps>()) return pack_map_or_shares(message);
+  if (paused_) return pack_queued(message);
+  if (in<SendingMaps>()) {
+    if (sender_.pack_map(message)) return true;
+    enqueue([&](size_t room) { return early_pages(room); });
+  }
   if (in<Probing>()) {
-    message.fill_with_padding(bulk_pages());
-    return true;
+    if (!held()) message.fill_with_padding(bulk_pages());
+    return !held();
   }
   // With trouble only a round is left to settle, and that has all of its pages.
-  if (!in<Copying>() || protocol_.state().facts.trouble || head_start_due_) return false;
-  Sender::Batch batch(sender_, bulk_pages());
-  fill(batch, planner_.next_pages(situation_, bulk_pages()));
-  return pack(batch, message);
+  if (in<Copying>() && !protocol_.state().facts.trouble && !head_start_due_)
+    enqueue([&](size_t room) { return planner_->next_pages(situation_, room); });
+  return pack_queued(message);
+}
+
+void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
+  const size_t wanted = 1 + planner_->messages_ahead(gauge_.proven_pages_per_s());
+  const size_t messages = wanted - std::min(wanted, sender_.packer().queued());
+  if (messages == 0) return;
+  Sender::Batch batch(sender_, bulk_pages(), messages);
+  fill(batch, choose(bulk_pages() * messages));
+  batch.enqueue();
+  situation_.shares_left = sender_.shares_left();
+}
+
+bool Exporter::pack_queued(Message& message) {
+  const std::shared_ptr<Selection> selection = sender_.packer().take();
+  if (!selection) return false;
+  bool clean = false;
+  source_.host().environment().concurrently(
+      [&] { clean = sender_.packer().pack(*selection, message); });
+  return clean || may_send_noise(message);
 }
 
 void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
@@ -282,25 +371,49 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
         batch.add_pages(fault->guest, 0);
       note_backlog(fault->guest);
       situation_.last_fault.reset();
+    } else if (const std::optional<GuestIndex> guest = std::get<policy::Shares>(source).turn_of) {
+      batch.add_shares(*guest);
+      note_backlog(*guest);
     } else {
       batch.add_shares();
     }
   }
 }
 
-bool Exporter::pack(Sender::Batch& batch, Message& message) {
-  situation_.shares_left = sender_.shares_left();
-  return batch.pack(message);
+bool Exporter::may_send_noise(const Message& message) {
+  source_.check_disks();
+  if (protocol_.state().facts.trouble) return false;
+  // A lent guest would run on it. A live process gives noise only for a page that is out of date.
+  for (const wire::Pages& list : message.header.frames().private_pages()) {
+    const Vm& vm = *group_[GuestIndex{list.guest()}];
+    if (vm.runnable() || vm.is<copy_state::Gone>()) continue;
+    source_.tell(protocol::GiveUp{
+        fmt::format("the process of VM {} died on {}", vm.name(), source_.terms().source)});
+    return false;
+  }
+  return true;
 }
 
-bool Exporter::pack_map_or_shares(Message& message) {
-  using enum policy::WhileMapping;
-  const auto turn = policy::while_mapping(++messages_while_mapping_, gauge_.pages_per_s());
-  if (turn == kOnlyMaps) return sender_.pack_map(message);
-  if ((turn == kMapsFirst || sender_.shares_left() == 0) && sender_.pack_map(message)) return true;
-  Sender::Batch batch(sender_, bulk_pages());
-  batch.add_shares();
-  return pack(batch, message) || sender_.pack_map(message);
+// What can land while the destination builds its tables and starts the guests.
+policy::PageSources Exporter::early_pages(size_t room) const {
+  policy::PageSources sources;
+  if (countdown_) {
+    for (const GuestIndex guest : situation_.order) {
+      if (situation_.guests[guest].held()) break;
+      if (situation_.guests[guest].shares > 0) sources.emplace_back(policy::Shares{guest});
+    }
+    return sources;
+  }
+  if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
+  sources.emplace_back(policy::Shares{});
+  const bool has_kernel_maps = std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
+  const uint32_t mapped = copies_ahead_ && !has_kernel_maps ? sender_.guests_mapped() : 0;
+  for (uint32_t guest = 0; guest < mapped && room > 0; ++guest) {
+    const size_t pages = pages_left(GuestIndex{guest});
+    if (pages > 0) sources.emplace_back(policy::PrivatePages{GuestIndex{guest}, 0});
+    room -= std::min(room, pages);
+  }
+  return sources;
 }
 
 Status Exporter::fetch(const wire::Fetch& fetch) {
@@ -322,6 +435,12 @@ Status Exporter::fetch(const wire::Fetch& fetch) {
 }
 
 bool Exporter::pack_fetched(Message& message) {
+  // Once a pause has brought every guest home, what they had asked for waits for its end.
+  const auto away = [](const protocol::source_loan::State& loan) {
+    using namespace protocol::source_loan;
+    return protocol::is<Pausing, Lent, Recalling>(loan);
+  };
+  if (paused_ && std::ranges::none_of(protocol_.state().loans, away)) return false;
   const size_t room = policy::control_pages(gauge_.proven_pages_per_s());
   Sender::Batch batch(sender_, room);
   if (std::exchange(head_start_due_, false)) {
@@ -335,7 +454,16 @@ bool Exporter::pack_fetched(Message& message) {
     if (place_of(protocol_.loan(guest)) != policy::Place::kSettled) batch.add_share_at(guest, page);
     note_backlog(guest);
   }
-  return pack(batch, message);
+  situation_.shares_left = sender_.shares_left();
+  return batch.pack(message) && (!batch.has_noise() || may_send_noise(message));
+}
+
+uint64_t Exporter::frames_to_go() const {
+  uint64_t frames = sender_.frames_left();
+  if (!countdown_) return frames;
+  for (const GuestIndex guest : waiting())
+    frames = frames + private_pages(guest) - pages_left(guest);
+  return frames;
 }
 
 // It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.
@@ -347,25 +475,29 @@ std::string Exporter::obstacle() const {
   return fmt::format(
       "the link has lately carried {} a second there and {} back, with a round trip of {}, and {}",
       rate(sent_), rate(received_), format_duration(source_.latest_round_trip()),
-      planner_.obstacle(situation_));
+      planner_->obstacle(situation_));
 }
 
 void Exporter::describe(api::Migration& status) const {
-  status.set_mode(planner_.mode());
-  if (admitted()) status.set_strategy(planner_.strategy(situation_));
+  status.set_mode(planner_->mode());
+  if (countdown_) countdown_->describe(status);
+  if (admitted()) status.set_strategy(planner_->strategy(situation_));
   if (!in<Surveying>())
     status.set_footprint_bytes(sender_.footprint() * kPageBytes - status.linked_bytes());
+  status.clear_disk_bytes();
+  for (const wire::Offer::Guest& guest : offer_.guests())
+    status.set_disk_bytes(status.disk_bytes() + guest.disk().written_pages() * kPageBytes);
   status.set_growth_bytes_per_s(static_cast<uint64_t>(offer_.splits_per_s() * kPageBytes));
   status.set_shared_frames_sent(sender_.counts().shares_sent);
   status.set_private_pages_sent(sender_.counts().pages_sent);
-  status.set_pages_dirtied(sender_.counts().pages_dirtied);
+  status.set_pages_dirtied(sender_.counts().pages_dirtied + sender_.counts().pages_distrusted);
   status.set_shared_fault_requests(shared_fetches_);
   status.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
   status.set_rate_bytes_per_s(static_cast<uint64_t>(gauge_.bytes_per_s().value_or(0)));
   status.set_dirty_bytes_per_s(static_cast<uint64_t>(dirty_rate_.per_second() * kPageBytes));
   const bool copying = in<SendingMaps, Copying>();
   if (copying || (admitted() && source_.terms().dry_run))
-    status.set_seconds_left(to_seconds(planner_.time_left(situation_)));
+    status.set_seconds_left(to_seconds(planner_->time_left(situation_)));
   if (!copying) return;
   status.set_remaining_bytes(sender_.frames_left() * kPageBytes);
   status.set_vms_throttled(guests_throttled_ + guests_slowed_);

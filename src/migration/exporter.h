@@ -5,6 +5,7 @@
 
 #include "base/meters.h"
 #include "migration/brake.h"
+#include "migration/countdown.h"
 #include "migration/participant.h"
 #include "migration/policy/growth_watch.h"
 #include "migration/policy/link_gauge.h"
@@ -21,7 +22,8 @@ namespace caravan {
 class Exporter {
  public:
   Exporter(Participant& source, const protocol::SourceProtocol& protocol,
-           const api::MigrationOptions& options, uint64_t audit_seed);
+           const api::MigrationOptions& options, uint64_t audit_seed,
+           policy::PlannerMaker make_planner, const Countdown::Setting& setting);
 
   // Surveys a guest with the lock released, or makes the offer after the last. Returns whether it
   // did.
@@ -30,6 +32,10 @@ class Exporter {
   Status accept(const wire::Accept& accept);
   bool admitted() const { return admitted_at_.has_value(); }
   bool produce(Lane lane, Message& message);
+  // Without the host's lock. If it is false, call `produce`.
+  bool produce_queued(Message& message) { return sender_.packer().pack_queued(message); }
+  // What was queued for the last link is lost with it.
+  void drop_queued() { sender_.packer().clear(); }
   Status fetch(const wire::Fetch& fetch);
   // `checkpoint_bytes` is all that has come back so far. It fails if the group is bound to outgrow
   // the destination.
@@ -41,7 +47,10 @@ class Exporter {
   // While it is paused no guest is due or slowed, and only pages that are asked for are sent.
   bool paused() const { return paused_; }
   void set_paused(bool paused);
-  void set_bandwidth(uint64_t bits_per_s) { gauge_.set_bandwidth(bits_per_s); }
+  void set_bandwidth(uint64_t bits_per_s);
+  void move_deadline(const api::Deadline& deadline) {
+    if (countdown_) countdown_->move_to(deadline);
+  }
   uint64_t bandwidth_bits_per_s() const { return gauge_.bandwidth_bits_per_s(); }
 
   // On every tick: takes the dirty logs, and brings the plan up to date.
@@ -50,7 +59,7 @@ class Exporter {
   policy::Guests take_recalls() { return std::exchange(recalls_, {}); }
   // The guests that should pause for their handover now.
   policy::Guests due(bool may_hand_over);
-  bool lends() const { return planner_.lends(situation_); }
+  bool lends() const { return planner_->lends(situation_); }
   // Call it whenever the guest's loan has come to a new state.
   void follow(GuestIndex guest);
   // The guest has paused. Call `send_stale` before its handover is sent.
@@ -60,11 +69,19 @@ class Exporter {
   void send_stale();
 
   uint32_t pages_left(GuestIndex guest) const { return sender_.backlog(guest).size(); }
+  // The frames by which its progress is measured. Under a deadline each guest that commits is
+  // saved, however the others grow. So those that wait count as they were surveyed.
+  uint64_t frames_to_go() const;
+  bool has_deadline() const { return countdown_.has_value(); }
   std::string obstacle() const;
   // While the commit waits for etcd, there is nothing to gain by slowing guests.
   void set_waiting(bool waiting) { waiting_ = waiting; }
+  // Whether it leaves the link to another of the host's migrations, whose guests come first.
+  bool held() const { return situation_.held(); }
   const Sender& sender() const { return sender_; }
-  policy::Guests waiting() const { return planner_.waiting(situation_); }
+  Sender& sender() { return sender_; }
+  wire::Offer& offer() { return offer_; }  // Until it is made.
+  policy::Guests waiting() const { return planner_->waiting(situation_); }
   // Fills in its figures.
   void describe(api::Migration& status) const;
   uint32_t private_pages(GuestIndex guest) const { return guests_[guest].private_pages; }
@@ -93,6 +110,8 @@ class Exporter {
   wire::Growth growth(GuestIndex guest) const;
   void end_dry_run_if_due();
 
+  void put_in_order();
+  void count_down();
   void measure(policy::Staging staging);
   double writes_per_s(const policy::Guests& guests) const {
     return situation_.total(&policy::GuestFigures::writes_per_s, guests);
@@ -102,14 +121,18 @@ class Exporter {
 
   size_t bulk_pages() const { return policy::bulk_pages(gauge_.proven_pages_per_s()); }
   void fill(Sender::Batch& batch, const policy::PageSources& sources);
-  bool pack(Sender::Batch& batch, Message& message);
+  bool may_send_noise(const Message& message);
   bool pack_fetched(Message& message);
-  bool pack_map_or_shares(Message& message);
+  // Tops the queue up from what `choose` gives for so many pages.
+  void enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose);
+  bool pack_queued(Message& message);
+  policy::PageSources early_pages(size_t room) const;
 
   Participant& source_;
   const protocol::SourceProtocol& protocol_;
   const Group& group_ = source_.group();
   const uint64_t audit_seed_;
+  const bool copies_ahead_;  // Before the handover.
 
   Sender sender_;
   PerGuest<Guest> guests_;
@@ -120,7 +143,8 @@ class Exporter {
   policy::Situation situation_;
   std::optional<Instant> watching_since_;
 
-  policy::Planner planner_;
+  const std::unique_ptr<policy::Planner> planner_;
+  std::optional<Countdown> countdown_;
   std::optional<policy::Throttle> throttle_;  // While there is a ration.
   uint32_t guests_throttled_ = 0;
   uint32_t guests_slowed_ = 0;  // On loan.
@@ -138,7 +162,6 @@ class Exporter {
   wire::Stale stale_;
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
   uint64_t shared_fetches_ = 0;
-  uint32_t messages_while_mapping_ = 0;
   uint64_t harvests_ = 0;
 };
 

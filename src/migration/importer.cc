@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "migration/policy/admission.h"
 #include "migration/policy/tuning.h"
+#include "migration/transfer/addresses.h"
 
 namespace caravan {
 
@@ -20,8 +21,10 @@ Importer::Importer(Participant& destination, const protocol::DestinationProtocol
 
 // Admission.
 
-wire::Accept Importer::link() {
+wire::Accept Importer::link(absl::FunctionRef<uint64_t(Receiver&)> link_prepared) {
   wire::Accept accept = receiver_->link();
+  accept.mutable_capacity()->set_prepared_frames(link_prepared(*receiver_));
+  fit_ = receiver_->check_guests();
   describe_room(*accept.mutable_capacity());
   return accept;
 }
@@ -32,19 +35,23 @@ void Importer::describe_room(wire::Capacity& capacity) const {
   capacity.clear_residents();
   for (const auto& [name, vm] : host_.vms()) {
     if (vm->metadata().standing != Standing::kResident) continue;
-    if (const auto growth =
-            policy::growth_of_resident(vm->splits_per_s(), vm->splits(), vm->memory().pages()))
+    if (const auto growth = policy::growth_of_resident(vm->splits_per_s(), vm->splits(),
+                                                       vm->memory().memory_pages()))
       *capacity.add_residents() = *growth;
   }
 }
 
 Result<bool> Importer::admit(wire::Capacity& capacity) {
   describe_room(capacity);
+  RETURN_IF_ERROR(fit_);
   const FrameStore& store = host_.store();
-  const policy::StoreFigures figures{store.capacity(), store.reserved(), store.short_of_disk()};
+  const policy::StoreFigures figures{store.cap(), store.reserved(), store.short_of_disk()};
+  // A dry run claims nothing, so for it the frames of a prepared copy count as free.
+  wire::Capacity room = capacity;
+  if (!offer().dry_run()) room.set_linked_frames(room.linked_frames() + room.prepared_frames());
   ASSIGN_OR_RETURN(const uint64_t frames,
-                   policy::admit(offer(), capacity, figures, destination_.terms().destination));
-  admitted_frames_ = offer().frames() - std::min(offer().frames(), capacity.linked_frames());
+                   policy::admit(offer(), room, figures, destination_.terms().destination));
+  admitted_frames_ = offer().frames() - std::min(offer().frames(), room.linked_frames());
   if (offer().dry_run() || reservation_.grow_to(frames)) return true;
   if (host_.reclaim_idle_frames()) return false;
   return explain(out_of_frames());  // Somebody has taken frames since they were counted.
@@ -52,6 +59,7 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
 
 Status Importer::place_shares() {
   audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
+  if (!offer().commit_each()) audit_->put_shares_off();
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
     ASSIGN_OR_RETURN(more, receiver_->place_some());
   }
@@ -82,6 +90,8 @@ bool Importer::any_moved() const {
 void Importer::tick(wire::Heartbeat& heartbeat) {
   const Instant now = destination_.now();
   receive_rate_.sample(destination_.bytes_received(), now);
+  huge_pages_.set_rate(receive_rate_.per_second());
+  hear_lander();
   heartbeat.set_stamps_settled(stamps_.settled());
   heartbeat.set_audit_sweeps(audit_sweeps_);
   // With leave the guests stay, so it must not hold on to frames that a resident could use.
@@ -102,13 +112,15 @@ void Importer::hear(const wire::Heartbeat& heartbeat) {
 void Importer::describe(wire::Resumed& resumed) const {
   resumed.set_offered(true);
   stamps_.describe(resumed);
+  resumed.mutable_later_stamps()->Add(maps_.stamps().begin(), maps_.stamps().end());
   if (in<Receiving>()) *resumed.mutable_ready() = ready();
 }
 
 bool Importer::work() {
   if (in<Building>() && build_some()) return true;
-  if (in<Building, Receiving>() && huge_pages_.prepare_some()) {
+  if (in<Building, Receiving>() && huge_pages_.has_work()) {
     destination_.wake(Duty::kWork);
+    host_.environment().concurrently([&] { huge_pages_.prepare_some(); });
     return true;
   }
   if (in<Closed>()) return tidy_some();
@@ -118,8 +130,19 @@ bool Importer::work() {
 // Building.
 
 bool Importer::build_some() {
-  if (launches_begun_ < group_.size()) {
+  // Each new process must close the claims of the others that are being started, and the kernel
+  // takes time for that in proportion to the host's guests. See journal/crowd.md.
+  constexpr uint32_t kMostLaunching = 3;
+  if (maps_.has_work()) {
+    destination_.wake(Duty::kWork);
+    const std::vector<wire::Map> maps = maps_.take();
+    const Status installed = install_now(maps);
+    maps_.done(maps);
+    destination_.give_up_unless(installed);
+  } else if (launches_begun_ < group_.size() && launching_ < kMostLaunching) {
+    ++launching_;
     launch_next();
+    --launching_;
   } else if (receiver_->mapped() && receiver_->pins_shares()) {
     receiver_->unpin_some();
   } else {
@@ -145,12 +168,24 @@ void Importer::launch_next() {
 }
 
 Status Importer::install(const wire::Map& map) {
+  if (!maps_.add(map)) return install_now({&map, 1});
+  if (maps_.has_work()) destination_.wake(Duty::kWork);
+  return ok();
+}
+
+// The source sends a guest's own pages once the stamps of its maps have settled.
+Status Importer::install_now(std::span<const wire::Map> maps) {
   Status installed;
-  host_.environment().concurrently([&] { installed = receiver_->install(map); });
+  host_.environment().concurrently([&] {
+    for (const wire::Map& map : maps) {
+      if (installed.ok()) installed = receiver_->install(map);
+    }
+  });
   RETURN_IF_ERROR(explain(installed));
   if (receiver_->mapped()) destination_.wake(Duty::kWork);
   announce_if_built();
-  return note_landed(map.stamp());
+  for (const wire::Map& map : maps) RETURN_IF_ERROR(note_landed(map.stamp()));
+  return ok();
 }
 
 void Importer::announce_if_built() {
@@ -166,7 +201,7 @@ wire::Ready Importer::ready() const {
   wire::Ready ready;
   for (const auto& vm : group_) {
     wire::Ready::Guest& guest = *ready.add_guests();
-    guest.set_address(vm->output().address().pack());
+    put_address(guest, vm->output().address());
     guest.set_pid(vm->pid());
   }
   return ready;
@@ -175,15 +210,33 @@ wire::Ready Importer::ready() const {
 // Filling.
 
 Status Importer::land(const wire::Frames& frames, const Payload& payload) {
-  Result<std::vector<FrameId>> filled;
+  lander_.set_open(true);
   RETURN_IF_ERROR(despite_pins([&] {
-    host_.environment().concurrently([&] { filled = receiver_->land(frames, payload); });
-    return filled.status();
+    Status landed;
+    host_.environment().concurrently(
+        [&] { landed = receiver_->land(frames, payload, huge_pages()); });
+    return landed;
   }));
-  destination_.prove_link();
-  if (huge_pages_.follow(*filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
-  for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
+  serve_landed();
   return note_landed(frames.stamp());
+}
+
+void Importer::hear_lander() {
+  const auto [stamps, failure] = lander_.take_news();
+  if (failure) destination_.give_up_unless(explain({failure->first, failure->second}));
+  for (const uint32_t stamp : stamps) destination_.give_up_unless(note_landed(stamp));
+  landed_since_work_ += stamps.size();
+  if (!stamps.empty()) serve_landed();
+}
+
+void Importer::serve_landed() {
+  constexpr size_t kWorthASweep = 8;  // On a slower link the ticks are enough for the audit.
+  destination_.prove_link();
+  if (huge_pages_.has_work() || landed_since_work_ >= kWorthASweep) {
+    landed_since_work_ = 0;
+    destination_.wake(Duty::kWork);
+  }
+  for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
 }
 
 Status Importer::forget(const wire::Stale& stale) {
@@ -244,9 +297,11 @@ void Importer::serve_faults(GuestIndex guest) {
   if (!borrowed(guest)) return;
   Vm& vm = *group_[guest];
   bool outgrown = false;
+  bool overtaken = false;  // The page landed too soon for the Lander to see that it is awaited.
   vm.serve_faults([&](PageNumber page, Access access) {
     if (!vm.memory().present(page)) {
       fetcher_.wait(guest, page, destination_.now());
+      overtaken |= vm.memory().present(page);
       return false;
     }
     if (access == Access::kRead) return true;
@@ -255,6 +310,7 @@ void Importer::serve_faults(GuestIndex guest) {
     outgrown |= !receiver_->has_own_frame(guest, page);  // Or else it waits for a pin to go.
     return false;
   });
+  if (overtaken) serve_landed();
   if (fetcher_.has_requests()) destination_.wake(Duty::kSendControl);
   report_if_audited(guest);
   // During a round, the guest waits for a frame like any resident: the group is about to be one.
@@ -286,7 +342,7 @@ Status Importer::explain(const Status& status) const {
       "filled the host's {}; pause the busiest VMs, or choose a host with more room",
       destination_.terms().destination, format_frames(admitted_frames_),
       format_frames(static_cast<uint64_t>(offer().splits_per_s())),
-      format_frames(host_.store().capacity()));
+      format_frames(host_.store().cap()));
 }
 
 // The audit.
@@ -306,14 +362,13 @@ bool Importer::audit_some() {
 
 void Importer::report_if_audited(GuestIndex guest) {
   if (!borrowed(guest) || untried_.contains(guest) || !audit_->complete(guest) ||
-      !digests_sent_.insert(raw(guest)))
+      !group_[guest]->execution().state_loaded() || !digests_sent_.insert(raw(guest)))
     return;
   // Checkpoints share the lane, and cannot wait for all of a large guest's.
   const wire::Digests all = audit_->digests(guest);
-  const uint32_t most = offer().digest_slice_blocks();
+  constexpr ptrdiff_t kSliceBlocks = 128;  // They take 20 ms at the lowest `--bandwidth`.
   for (auto next = all.blocks().begin(); next != all.blocks().end();) {
-    const ptrdiff_t left = all.blocks().end() - next;
-    const auto end = next + (most == 0 ? left : std::min<ptrdiff_t>(left, most));
+    const auto end = next + std::min(all.blocks().end() - next, kSliceBlocks);
     wire::Digests& slice = *destination_.send(Lane::kBulk).mutable_digests();
     slice.set_guest(all.guest());
     slice.set_loan(all.loan());
@@ -326,6 +381,7 @@ void Importer::report_if_audited(GuestIndex guest) {
 // The end.
 
 void Importer::close() {
+  lander_.set_open(false);
   if (templates_ != Templates::kArriving) return;
   reservation_.shrink_to(0);
   const auto stays = [](const auto& vm) { return vm->metadata().standing != Standing::kGone; };

@@ -6,8 +6,11 @@
 #include "base/meters.h"
 #include "hypervisor/memory/huge_pages.h"
 #include "migration/participant.h"
+#include "migration/transfer/addresses.h"
 #include "migration/transfer/audit.h"
 #include "migration/transfer/fetcher.h"
+#include "migration/transfer/lander.h"
+#include "migration/transfer/map_queue.h"
 #include "migration/transfer/receiver.h"
 #include "migration/transfer/stamps.h"
 
@@ -22,21 +25,26 @@ class Importer {
            const wire::Offer& offer);
   const wire::Offer& offer() const { return receiver_->offer(); }
   Endpoint home_of(GuestIndex guest) const {
-    return Endpoint::unpack(offer().guests(static_cast<int>(raw(guest))).address());
+    return address_in(offer().guests(static_cast<int>(raw(guest))));
   }
 
   // Admission, in this order. The guests are made before the last. `link` and `place_shares`
   // release the lock.
-  wire::Accept link();
+  wire::Accept link(absl::FunctionRef<uint64_t(Receiver&)> link_prepared);
   // Brings the capacity up to date. False if the group fits only once another migration, which has
   // been told to, has freed its idle frames: then call it again later.
   Result<bool> admit(wire::Capacity& capacity);
+  Reservation& reservation() { return reservation_; }
   Status place_shares();
 
   // These three release the lock.
   Status install(const wire::Map& map);
   Status land(const wire::Frames& frames, const Payload& payload);
   Status forget(const wire::Stale& stale);
+  // Once `land` has taken one message, this takes the rest without the host's lock.
+  Lander& lander() { return lander_; }
+  // Acts on what that has landed.
+  void hear_lander();
   // The guest is about to run, or has been rolled back. After `finish` it is no longer this
   // migration's.
   void seal(GuestIndex guest, uint32_t loan);
@@ -81,6 +89,8 @@ class Importer {
   bool borrowed(GuestIndex guest) const {
     return protocol::is<protocol::destination_loan::Borrowed>(protocol_.loan(guest));
   }
+  // To hollow out one frame of a huge page, as QEMU's keeper does, is to unmap all the others.
+  HugePages* huge_pages() { return receiver_->mapped_by_kernel() ? nullptr : &huge_pages_; }
   bool any_moved() const;
   void describe_room(wire::Capacity& capacity) const;
   // Makes the attempt again for as long as only pins stand in its way. It releases the lock then.
@@ -88,9 +98,11 @@ class Importer {
   Status note_landed(uint32_t stamp);
   bool build_some();
   void launch_next();
+  Status install_now(std::span<const wire::Map> maps);
   void announce_if_built();
   wire::Ready ready() const;
   void serve_faults(GuestIndex guest);
+  void serve_landed();
   bool audit_some();
   void report_if_audited(GuestIndex guest);
   bool tidy_some();
@@ -106,12 +118,17 @@ class Importer {
   std::unique_ptr<Receiver> receiver_;
   std::unique_ptr<Audit> audit_;
   StampsLanded stamps_;
+  MapQueue maps_;
   Fetcher fetcher_{group_};
   HugePages huge_pages_{host_.store(), host_.environment()};
+  Lander lander_{host_.environment(), *receiver_, fetcher_, huge_pages()};
   RateMeter receive_rate_{300ms};
 
+  Status fit_;  // Whether this host could run the guests, if it had the room.
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;
+  uint32_t launching_ = 0;        // Threads.
+  size_t landed_since_work_ = 0;  // Messages.
   uint64_t audit_sweeps_ = 0;
   Bitmap digests_sent_;
   std::set<GuestIndex> untried_;  // Sealed, and yet to show life.

@@ -31,7 +31,7 @@ class Lender final : public Reclaimable {
         open_loans_(group_.size()) {}
   ~Lender() override { host_.remove_reclaimable(*this); }
 
-  // Sets frames aside for checkpoints to be staged in, if there are enough and every guest can be
+  // Sets frames aside for checkpoints to be staged in, if there are enough and any guest can be
   // lent. It releases the lock.
   void prepare();
   void close();
@@ -44,6 +44,7 @@ class Lender final : public Reclaimable {
   void end_audit(GuestIndex guest);
   // It runs here again, so the destination is told which of the replies that it holds are true.
   void send_last_receipt(GuestIndex guest);
+  bool last_receipts_under_way() const;  // To close the link might lose one that is still of use.
   // Stages the checkpoints and offers each to the protocol, which may then call `apply_staged`. It
   // releases the lock.
   Status receive(const wire::Checkpoints& checkpoints, const Payload& payload);
@@ -81,7 +82,15 @@ class Lender final : public Reclaimable {
     std::vector<Check> checks;
     // The places in `written` of pages that are only repeated. The last check is of those.
     std::vector<size_t> repeated;
-    std::unique_ptr<StagedCheckpoint> replacement;  // Null if unwanted, or frames ran out.
+    Audit::Kept kept;
+    bool hash_written = false;  // The audit still needs those pages, and no read set has them.
+    std::vector<std::pair<PageNumber, uint64_t>> hashed;  // As they are here.
+    std::unique_ptr<StagedCheckpoint> replacement;        // Null if unwanted, or frames ran out.
+    // If `bytes` has only some lines: which, the pages with the others, and what they must come to.
+    std::span<const Lines> lines;
+    std::unique_ptr<PageReader> before;
+    Digest left;
+    Digest restored;
   };
 
   struct Digests {
@@ -104,7 +113,9 @@ class Lender final : public Reclaimable {
   Status add_checks_of_parts(Staged& staged, const wire::Checkpoints::Checkpoint& checkpoint) const;
   void offer_together(std::vector<Staged> checkpoints);
   // Copies the written pages in, and works out each `held`. It releases the lock.
+  void fill_replacement(Staged& checkpoint) const;
   void fill(std::span<Staged> checkpoints);
+  void check_reads(Staged& checkpoint) const;  // Without the lock.
   void judge(GuestIndex guest);
   void report(const Mismatch& mismatch);
 
@@ -125,6 +136,7 @@ class Lender final : public Reclaimable {
   wire::Applied receipts_;
   uint64_t checkpoint_bytes_ = 0;
   uint64_t applied_ = 0;
+  std::optional<Instant> last_receipt_at_;
 };
 
 }  // namespace caravan

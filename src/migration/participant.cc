@@ -16,12 +16,15 @@ Participant::~Participant() {
 
 bool Participant::produce(Lane lane, Message& message) {
   if (!link_up_) return false;
-  // Digests take turns with checkpoints, which replies wait for.
+  // Digests take turns with checkpoints, which replies wait for. A turn grows with their
+  // messages, or a crowd's audit would last for hundreds of those.
   constexpr size_t kTurnBytes = 2048;
-  if (lane == Lane::kBulk && !bulk_.empty() && digest_bytes_ >= kTurnBytes) {
+  if (lane == Lane::kBulk && !bulk_.empty() &&
+      digest_bytes_ >= std::max(kTurnBytes, checkpoints_turn_bytes_ / 8)) {
     digest_bytes_ = 0;
     message.clear();
     if (produce_more(lane, message)) {
+      checkpoints_turn_bytes_ = message.wire_bytes();
       bytes_sent_ += message.wire_bytes();
       return true;
     }
@@ -37,6 +40,18 @@ bool Participant::produce(Lane lane, Message& message) {
   }
   bytes_sent_ += message.wire_bytes();
   return true;
+}
+
+bool Participant::produce_queued(Message& message) {
+  if (!pack_queued(message)) return false;
+  bytes_sent_ += message.wire_bytes();
+  return true;
+}
+
+Landed Participant::land(const Message& message) {
+  const Landed landed = message.header.has_frames() ? land_frames(message) : Landed::kNo;
+  if (landed != Landed::kNo) bytes_received_ += message.wire_bytes();
+  return landed;
 }
 
 bool Participant::produce_brief(Message& message) {
@@ -98,6 +113,7 @@ Status Participant::receive(Lane lane, const Message& message) {
 
 void Participant::tick() {
   check_liveness();
+  check_disks();
   // By then every stream that had anything to carry has carried it.
   if (link_up_ && unproven_since_ && now() - *unproven_since_ > 2 * kSilenceLimit) prove_link();
   beats_ = liveness_.beat(now());
@@ -124,7 +140,8 @@ void Participant::link_failed(const Status& why) {
   if (!std::exchange(link_up_, false)) return;
   tell(
       protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer(), message_of(why))),
-                         /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_});
+                         /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_,
+                         protocol::Verdict::kAborted, heard_at_});
   wake(Duty::kAttend);
 }
 
@@ -154,6 +171,16 @@ void Participant::give_up_unless(const Status& status) {
   if (!status.ok()) tell(protocol::GiveUp{tidy_text(message_of(status))});
 }
 
+void Participant::check_disks() {
+  for (const Vm* const vm : with_disks_) {
+    if (const Status failure = vm->memory().take_disk_failure(); !failure.ok()) {
+      give_up(fmt::format("the disk of VM {} on {}: {}", vm->name(),
+                          sends_memory() ? terms_.source : terms_.destination,
+                          message_of(failure)));
+    }
+  }
+}
+
 wire::Header& Participant::send(Lane lane) {
   if (!link_up_) outbox(lane).clear();
   wake(lane == Lane::kControl ? Duty::kSendControl : Duty::kSendBulk);
@@ -166,6 +193,8 @@ void Participant::enlist(std::shared_ptr<Vm> vm) {
   vm->metadata().route = route_of(terms().source, terms().destination);
   vm->metadata().migration = id_;
   vm->metadata().attempt = 0;
+  indexes_[vm.get()] = static_cast<GuestIndex>(group_.size());
+  if (vm->disk() != nullptr) with_disks_.push_back(vm.get());
   group_.push_back(std::move(vm));
 }
 
@@ -173,10 +202,6 @@ void Participant::dismiss(Vm& vm) {
   if (vm.observer == this) vm.leave_migration();
 }
 
-GuestIndex Participant::index_of(const Vm& vm) const {
-  const auto found = std::ranges::find(group_, &vm, &std::shared_ptr<Vm>::get);
-  CHECK(found != group_.end());
-  return static_cast<GuestIndex>(found - group_.begin());
-}
+GuestIndex Participant::index_of(const Vm& vm) const { return indexes_.at(&vm); }
 
 }  // namespace caravan

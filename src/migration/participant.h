@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "hypervisor/hypervisor.h"
@@ -43,6 +45,11 @@ class Participant : public GuestObserver {
   // The same for the control lane, if the next thing is queued and small, as a heartbeat is.
   bool produce_brief(Message& message);
   void consume(Lane lane, const Message& message);
+  // Most of a fast link's bulk goes by these two, which are called without the host's lock. If they
+  // do nothing, call `produce` or `consume`. If there is news, call `hear_lander`.
+  bool produce_queued(Message& message);
+  Landed land(const Message& message);
+  virtual void hear_lander() {}
   // Does a piece of background work, and returns whether there may be more.
   virtual bool work() = 0;
   void consume_part();  // Some more of a long message has come by the control lane.
@@ -70,6 +77,7 @@ class Participant : public GuestObserver {
   void tell(protocol::Event event);
   // A failure ends the migration, with the message as its reason.
   void give_up_unless(const Status& status);
+  void check_disks();  // So does one of a guest's disk.
   void give_up(const std::string& reason) override { give_up_unless({Code::kAborted, reason}); }
   // Queues a message, for the caller to fill in.
   wire::Header& send(Lane lane = Lane::kControl);
@@ -88,6 +96,13 @@ class Participant : public GuestObserver {
   Duration lease() const {
     return lease_for(liveness_.proven_round_trip(), liveness_.slowest_round_trip());
   }
+  // P4 allows a silence of only a second if the path's round trip is under 5 ms. A busy host may
+  // have kept every heartbeat from seeing that.
+  bool may_be_nearby() const { return round_trip() < 20ms; }
+  Duration longest_lease() const {
+    return lease_for(may_be_nearby() ? std::min<Duration>(round_trip(), 5ms) : round_trip(),
+                     kLongestLease);
+  }
   Duration unanswered_for() const { return liveness_.unanswered_for(now()); }
   Instant answer_came_at() const { return liveness_.answer_came_at(); }
   bool beats() const { return beats_; }           // This tick's heartbeat will be sent.
@@ -104,17 +119,11 @@ class Participant : public GuestObserver {
   virtual Status handle(Lane lane, const Message& message) = 0;
   // What to send when no message is queued.
   virtual bool produce_more(Lane lane, Message& message) = 0;
+  virtual bool pack_queued(Message&) { return false; }
+  virtual Landed land_frames(const Message&) { return Landed::kNo; }
   virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
   virtual void on_new_link() {}
   virtual Duration lease_wanted() const { return lease(); }
-
-  // P4 allows a silence of only a second if the path's round trip is under 5 ms. A busy host, or
-  // the copy of an earlier release, may have kept every heartbeat from seeing that.
-  bool may_be_nearby() const { return round_trip() < 20ms; }
-  Duration longest_lease() const {
-    return lease_for(may_be_nearby() ? std::min<Duration>(round_trip(), 5ms) : round_trip(),
-                     kLongestLease);
-  }
 
   auto look() const {
     return [this](GuestIndex guest) { return holding_of(*group_[guest]); };
@@ -163,6 +172,8 @@ class Participant : public GuestObserver {
   const protocol::Terms terms_;
   const Wake wake_;
   Group group_;
+  std::unordered_map<const Vm*, GuestIndex> indexes_;
+  std::vector<const Vm*> with_disks_;
   Instant heard_at_{};
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.
@@ -172,8 +183,9 @@ class Participant : public GuestObserver {
   std::deque<wire::Header> control_;
   std::deque<wire::Header> bulk_;
   size_t digest_bytes_ = 0;  // Since checkpoints last had a turn.
-  uint64_t bytes_sent_ = 0;
-  uint64_t bytes_received_ = 0;
+  size_t checkpoints_turn_bytes_ = 0;
+  std::atomic<uint64_t> bytes_sent_ = 0;
+  std::atomic<uint64_t> bytes_received_ = 0;
 };
 
 }  // namespace caravan

@@ -22,6 +22,8 @@ Migration::State state_for(Verdict verdict) {
       return Migration::REFUSED;
     case Verdict::kFits:
       return Migration::FITS;
+    case Verdict::kUnconfirmed:
+      return Migration::UNCONFIRMED;
     case Verdict::kCommitted:
       break;
   }
@@ -74,12 +76,13 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
       heard_(std::move(start)),
       stalls_(source.group().size()) {
   for (const auto& vm : source.group())
-    heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().pages() * kPageBytes);
+    heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().memory_pages() * kPageBytes);
 }
 
 void Report::hear(const wire::Header& header) {
   if (header.has_accept()) note(header.accept().capacity());
   if (header.has_refuse()) note(header.refuse().capacity());
+  if (header.has_refuse()) heard_.set_short_of_room(header.refuse().short_of_room());
   if (header.has_word()) note(header.word().tally());
   if (header.has_heartbeat()) note(header.heartbeat().tally());
 }
@@ -104,6 +107,10 @@ void Report::follow(GuestIndex guest) {
     stalls_.hand_over(guest, lent->loan);
     if (lent->has_leave) given_leave_.insert(guest);
     if (!lent->has_leave) given_leave_.erase(guest);
+    away_.insert(guest);
+  } else if (away_.erase(guest) > 0 && !is<Gone>(loan) && !state_.facts.trouble &&
+             !at_end(state_.commit)) {
+    heard_.set_recalls(heard_.recalls() + 1);
   }
   if ((at_end(loan) || is<Ahead>(loan)) && !source_.group()[guest]->metadata().quarantined)
     stalls_.settle(guest, source_.now());
@@ -117,7 +124,7 @@ uint32_t Report::count_on_loan() const {
 }
 
 bool Report::excused() const {
-  return paused_by_ || obstacle() == Migration::ETCD ||
+  return paused_by_ || exporter_.held() || obstacle() == Migration::ETCD ||
          !is<Open, Recording, Abandoning, InDoubt, Deciding>(state_.commit);
 }
 
@@ -273,7 +280,8 @@ void Report::describe_guests(Migration& status) const {
     if (source_.group()[guest]->metadata().quarantined)
       status.add_quarantined_vms(source_.terms().name(guest));
     if (lender_.audited(guest))
-      status.set_pages_verified(status.pages_verified() + source_.group()[guest]->memory().pages());
+      status.set_pages_verified(status.pages_verified() +
+                                source_.group()[guest]->memory().memory_pages());
     if (source_.finished() || (!exporter_.admitted() && !unconfirmed)) continue;
 
     Shown& shown = *status.add_guests();
@@ -296,6 +304,7 @@ void Report::describe_guests(Migration& status) const {
 
 // A guest that has had leave may have been running there all along, unless the list leaves it out.
 void Report::describe_stalls(Migration& status) const {
+  if (!status.quarantined_vms().empty()) return status.clear_stall_ms();  // Theirs may go on.
   const auto may_run_there = [&](GuestIndex guest) {
     const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
     const auto* const settling = std::get_if<Settling>(&state_.commit);

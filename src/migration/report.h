@@ -72,7 +72,8 @@ class Report {
   std::optional<Instant> asking_etcd_since_;
   std::optional<Instant> leave_stands_since_;  // With a link.
   std::set<GuestIndex> given_leave_;           // In their latest loans.
-  bool any_silent_ = false;                    // On the destination.
+  std::set<GuestIndex> away_;
+  bool any_silent_ = false;  // On the destination.
   std::optional<Instant> ended_at_;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "migration/codec.h"
+#include "migration/transfer/addresses.h"
 
 namespace caravan {
 namespace {
@@ -35,9 +36,13 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
     : Participant(host, order.status.id(), terms_of(order, group, host.environment().now()),
                   std::move(wake)),
       protocol_(begin(group)),
-      exporter_(*this, protocol_, order.options, order.seed),
+      exporter_(*this, protocol_, order.options, order.seed, order.make_planner, order.setting),
       lender_(*this, protocol_, order.seed),
       report_(*this, protocol_, exporter_, lender_, order.status) {
+  if (order.prepared) {
+    listing_ = std::make_unique<Listing>(order.prepared);
+    listed_ = Listed::kNot;
+  }
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
                                                  : policy::kDefaultMaxStall);
 }
@@ -74,13 +79,21 @@ void Source::set_max_stall(Duration max_stall) {
 // What happens.
 
 bool Source::work() {
-  if (is<source_copy::Surveying>(protocol_.state().copy)) return exporter_.survey_some();
+  if (is<source_copy::Surveying>(protocol_.state().copy)) return survey_some();
   if (is<source_copy::Freeing>(protocol_.state().copy)) {
     if (host().dismantling()) return host().tidy_some();
     tell(Freed{});
   }
   if (!is<source_copy::Copying>(protocol_.state().copy) || !lender_.audit_some()) return false;
   advanced_at_ = now();
+  return true;
+}
+
+bool Source::survey_some() {
+  if (!exporter_.sender().surveyed() || listed_ == Listed::kAll) return exporter_.survey_some();
+  if (std::exchange(listed_, Listed::kPartly) != Listed::kNot) return false;
+  *exporter_.offer().mutable_claim() = listing_->list(host(), group(), exporter_.sender());
+  listed_ = Listed::kAll;
   return true;
 }
 
@@ -100,7 +113,9 @@ Status Source::handle(Lane, const Message& message) {
   if (header.has_heartbeat()) {
     hear_of_silent(header.heartbeat().tally());
     hear_of_progress(header.heartbeat());
-    peer_lacks_registry_ = header.heartbeat().registry_away();
+    if (header.heartbeat().registry_away() != protocol_.state().facts.peer_lacks_registry)
+      tell(PeerRegistry{header.heartbeat().registry_away()});
+    if (header.heartbeat().base_arriving()) tell(Excused{});
     guests_booted_ = std::min<uint32_t>(header.heartbeat().guests_booted(), group().size());
     return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
   }
@@ -122,24 +137,20 @@ Status Source::handle(Lane, const Message& message) {
   return reject_data(header);
 }
 
-// The destination cannot return a guest that was stopped in the middle of a step.
 void Source::hear_of_silent(const wire::Tally& tally) {
-  silent_.clear();
+  Guests silent;
   for (const uint32_t guest : tally.guests_silent()) {
-    if (guest >= group().size() || (!silent_.empty() && guest <= raw(silent_.back()))) break;
-    silent_.push_back(GuestIndex{guest});
+    if (guest >= group().size() || (!silent.empty() && guest <= raw(silent.back()))) break;
+    silent.push_back(GuestIndex{guest});
   }
-  for (const GuestIndex guest : silent_) tell(Wanted{guest});
+  if (silent != protocol_.state().facts.signs.silent) tell(Silent{std::move(silent)});
 }
 
 Status Source::on_accept(const wire::Accept& accept) {
+  if (listing_) listing_->hear(accept, host().environment(), exporter_.sender());
   RETURN_IF_ERROR(exporter_.accept(accept));
   lender_.prepare();
-  tell(Admitted{accept.retries_groups()   ? Retries::kGroupsToo
-                : accept.retries_rounds() ? Retries::kRounds
-                                          : Retries::kNone});
-  // An earlier release would break requests under the short leases that the empty path gives it.
-  if (!accept.sounds_path()) sounding_ = Sounding::kSent;
+  tell(Admitted{});
   if (sounding_ == Sounding::kDue) tick();  // The copy waits for a heartbeat.
   return ok();
 }
@@ -156,8 +167,6 @@ Status Source::on_ready(const wire::Ready& ready) {
 Status Source::on_resumed(const wire::Resumed& resumed) {
   using namespace source_copy;
   exporter_.resume(resumed);
-  stalls_ = 0;
-  suspect_until_ = {};
   tell(Reconnected{});
   if (resumed.has_accept() && is<Offering>(protocol_.state().copy)) {
     report_.note(resumed.accept().capacity());
@@ -175,7 +184,10 @@ bool Source::produce_more(Lane lane, Message& message) {
   }
   if (sounding_ != Sounding::kSent) return false;
   if (lane == Lane::kBulk) hand_over_due();
-  return exporter_.produce(lane, message);
+  if (!exporter_.produce(lane, message)) return false;
+  if (listing_ && message.header.has_map())
+    host().environment().unlocked([&] { listing_->add_slots(*message.header.mutable_map()); });
+  return true;
 }
 
 void Source::on_tick(wire::Heartbeat& heartbeat) {
@@ -185,16 +197,15 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   exporter_.harvest(lender_.staging());
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
-  watch_those_without_loan();
-  for (const GuestIndex guest : silent_) {
-    const auto* const lent = std::get_if<source_loan::Lent>(&protocol_.loan(guest));
-    if (lent != nullptr && lent->has_leave && look()(guest) == Holding::kRunnable)
-      heartbeat.add_silent_guests_held(raw(guest));
-  }
+  if (stalled()) tell(Stalled{});
+  for (const GuestIndex guest : silent_guests_held(protocol_, look()))
+    heartbeat.add_silent_guests_held(raw(guest));
+  mourn_those_at_home();
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());
-  if ((waiting || exporter_.paused()) && protocol_.state().facts.peer_present()) prove_link();
+  if ((waiting || exporter_.paused() || exporter_.held()) && protocol_.state().facts.peer_present())
+    prove_link();
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
 }
@@ -205,7 +216,7 @@ Remaining Source::remaining() const {
   const Sender& sender = exporter_.sender();
   if (is<Surveying>(copy)) return {sender.guests_to_survey(), "the survey of the VMs stands still"};
   if (is<Offering>(copy)) return {1, terms().destination + " has not answered the offer"};
-  auto left = static_cast<int64_t>(sender.frames_left());
+  auto left = static_cast<int64_t>(exporter_.frames_to_go());
   if (is<SendingMaps>(copy))
     return {left + sender.maps_left() + std::ssize(group()) - guests_booted_,
             terms().destination + " has not got the VMs ready"};
@@ -222,46 +233,67 @@ void Source::guest_signalled(Vm& vm) {
 }
 
 void Source::hear_of_progress(const wire::Heartbeat& heartbeat) {
-  if (!heartbeat.has_audit_sweeps()) return;
+  std::set<GuestIndex> unready;
+  for (const uint32_t guest : heartbeat.guests_unready()) {
+    if (guest < group().size()) unready.insert(GuestIndex{guest});
+  }
+  turns_.set_unready(std::move(unready));
   if (std::exchange(peers_sweeps_, heartbeat.audit_sweeps()) != heartbeat.audit_sweeps() ||
       heartbeat.stamps_settled() > exporter_.sender().stamps_settled())
     advanced_at_ = now();
 }
 
-// The lease shows only that the control lane works, and a guest that does not run waits for no page
-// or receipt that could be overdue. So such guests come home when nothing brings their commit
-// nearer. A link that is merely very slow looks the same, and must not be tried for ever.
-void Source::watch_those_without_loan() {
-  constexpr int kMostStalls = 3;
-  if (!peers_sweeps_ || stalls_ == kMostStalls || !may_be_nearby() ||
-      now() - advanced_at_ <= longest_lease())
-    return;
-  Guests standing;
-  bool audit_is_due = false;
-  for (const GuestIndex guest : group().indexes()) {
+bool Source::stalled() const {
+  if (!may_be_nearby() || now() - advanced_at_ <= longest_lease()) return false;
+  return std::ranges::any_of(terms().all_guests(), [&](GuestIndex guest) {
     const auto* const lent = std::get_if<source_loan::Lent>(&protocol_.loan(guest));
-    if (lent == nullptr || lent->has_leave) continue;
-    if (lent->standing_until) standing.push_back(guest);
-    audit_is_due |= !lender_.audited(guest);
+    return lent != nullptr && !lent->has_leave && !lender_.audited(guest);
+  });
+}
+
+// A death ends nothing while a guest is away, since it may yet commit. One that has come home
+// without its memory must end the migration now.
+void Source::mourn_those_at_home() {
+  for (const GuestIndex guest : group().indexes()) {
+    const Vm& vm = *group()[guest];
+    if (vm.mortal() && !vm.alive() && !protocol_.state().facts.trouble &&
+        is<source_loan::Home, source_loan::Reconciling>(protocol_.loan(guest)))
+      tell(Died{guest});
   }
-  if (standing.empty() || !audit_is_due) return;
-  ++stalls_;
-  suspect_until_ = now() + kSilenceLimit;  // By then a link that has stalled for good is lost.
-  for (const GuestIndex guest : standing) tell(Wanted{guest});
+}
+
+// Guests without loans that commit together gain nothing by turns. They leave at once, when
+// nothing is left to wait for but their own audits.
+bool Source::may_stand_together() const {
+  return std::ranges::all_of(terms().all_guests(), [&](GuestIndex guest) {
+    const source_loan::State& loan = protocol_.loan(guest);
+    if (is<source_loan::Home>(loan)) return turns_.is_ready(guest);
+    return !checkpointing(loan) || lender_.audited(guest);
+  });
+}
+
+bool Source::takes_turn(GuestIndex guest) {
+  return !group()[guest]->mortal() || turns_.take(guest, now(), [&](GuestIndex other) {
+    return is<source_loan::Lent>(protocol_.loan(other));
+  });
 }
 
 void Source::hand_over_due() {
   const bool on_loan = exporter_.lends();
-  const Readiness ready = !on_loan && now() < suspect_until_
-                              ? Readiness::kNone
-                              : readiness_for_handover(protocol_, now());
+  const Readiness ready = readiness_for_handover(protocol_, now());
+  const Readiness needed = on_loan ? Readiness::kOnlyForLoans : Readiness::kForLoans;
+  const bool in_turns = on_loan || terms().commit_each;
   // Small guests can be ready one after another with nothing to send in between.
   size_t before = 0;
   do {
     before = pausing_.size();
-    for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone)) {
-      if (contains(silent_, guest)) continue;
-      tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
+    for (const GuestIndex guest :
+         exporter_.due(ready >= needed && (in_turns || may_stand_together()))) {
+      if (!on_loan && ready != Readiness::kForAny) {
+        tell(ProbeWanted{});
+      } else if (!in_turns || takes_turn(guest)) {
+        tell(Due{guest, on_loan && group()[guest]->lending() != nullptr});
+      }
     }
   } while (pausing_.size() > before);
   Guests paused;
@@ -288,9 +320,6 @@ void Source::send_handover() {
 // What the protocol orders.
 
 void Source::step(const Event& event) {
-  // It is the destination that has to commit, so etcd counts as away until both can reach it.
-  if (is<Reachable, Recorded>(event) && peer_lacks_registry_) return;
-  if (is<Failing, Abort>(event) && protocol_.suspended()) link_up_ = false;  // It said no Resumed.
   if (is<GiveUp>(event)) report_.note_mismatches();
   for (const Effect& effect : advance(protocol_, event)) {
     std::visit(
@@ -306,8 +335,11 @@ void Source::step(const Event& event) {
   // The wait for the destination's word may be long, and no checkpoint comes without a link.
   const source_commit::State& commit = protocol_.state().commit;
   if (at_end(commit) || (is<source_commit::Settling>(commit) && !link_up_)) lender_.close();
-  if (!finished()) return;
+  if (!protocol_.finished()) return;
   report_.note_end();
+  if (finished_ || lender_.last_receipts_under_way()) return;
+  finished_ = true;
+  wake(Duty::kAttend);
   for (const auto& vm : group()) dismiss(*vm);
 }
 
@@ -320,8 +352,8 @@ void Source::carry_out(Pause pause) {
 void Source::carry_out(HandOver handover) {
   Vm& vm = *group()[handover.guest];
   if (handover.loan > 1) spdlog::info("migration={} vm={} is handed over again", id_, vm.name());
-  vm.metadata().before_leave = true;
-  vm.metadata().standing = Standing::kLent;
+  if (MemoryWatcher* const watcher = vm.instance().memory().watcher) watcher->leaving();
+  vm.become(copy_state::Lent{.before_leave = true});
   pausing_.erase(handover.guest);
   advanced_at_ = now();
   exporter_.hand_over(handover.guest);
@@ -335,14 +367,14 @@ void Source::carry_out(HandOver handover) {
 }
 
 void Source::carry_out(Redirect redirect) {
-  const uint64_t there = there_.guests(static_cast<int>(raw(redirect.guest))).address();
-  group()[redirect.guest]->output().redirect(Endpoint::unpack(there), redirect.until);
+  const Endpoint there = address_in(there_.guests(static_cast<int>(raw(redirect.guest))));
+  group()[redirect.guest]->output().redirect(there, redirect.until);
   if (redirect.until > now()) report_.note_redirect(redirect.guest);
 }
 
 void Source::carry_out(NoteRound noted) {
   group()[noted.guest]->metadata().attempt = noted.attempt;
-  group()[noted.guest]->metadata().before_leave = false;
+  group()[noted.guest]->note_leave();
   group()[noted.guest]->metadata().migration = round_id(id_, noted.round);
 }
 
@@ -358,15 +390,26 @@ void Source::carry_out(Resume resume) {
   lender_.send_last_receipt(resume.guest);
 }
 
+void Source::carry_out(Retire retire) {
+  obey(retire);
+  if (exporter_.has_deadline()) tell(Excused{});  // Progress is measured afresh.
+}
+
 void Source::carry_out(RunAhead ahead) {
   lender_.end_audit(ahead.guest);
   obey(ahead);
 }
 
+api::Migration Source::status() const {
+  api::Migration status = report_.status();
+  if (listing_) status.set_prepared_bytes(listing_->frames_granted() * kPageBytes);
+  return status;
+}
+
 void Source::locate(const Vm& vm, api::Vm& description) const {
   if (!vm.output().redirected() || there_.guests().empty()) return;
   const wire::Ready::Guest& there = there_.guests(static_cast<int>(raw(index_of(vm))));
-  description.set_address(Endpoint::unpack(there.address()).to_string());
+  description.set_address(address_in(there).to_string());
   description.set_pid(there.pid());
 }
 

@@ -7,7 +7,9 @@
 #include "migration/exporter.h"
 #include "migration/lender.h"
 #include "migration/participant.h"
+#include "migration/prepared/listing.h"
 #include "migration/report.h"
+#include "migration/turns.h"
 
 namespace caravan {
 
@@ -23,6 +25,9 @@ class Source final : public Participant {
     api::MigrationOptions options;
     uint64_t seed = 0;
     uint64_t destination_incarnation = 0;
+    policy::PlannerMaker make_planner = policy::make_wave_planner;
+    Countdown::Setting setting;
+    std::shared_ptr<Feeder> prepared;  // The copy that it is to finish, if any.
   };
 
   Source(Hypervisor& host, const Order& order, const Group& group, Wake wake);
@@ -31,7 +36,7 @@ class Source final : public Participant {
   std::optional<protocol::Request> registry_request() const override {
     return protocol_.registry_request(look());
   }
-  bool finished() const override { return protocol_.finished(); }
+  bool finished() const override { return finished_; }
   bool sends_memory() const override { return true; }
 
   const protocol::SourceProtocol& rules() const { return protocol_; }
@@ -42,7 +47,7 @@ class Source final : public Participant {
   }
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
-  api::Migration status() const { return report_.status(); }
+  api::Migration status() const;
   // Puts in where a guest of the group executes, if that is not here.
   void locate(const Vm& vm, api::Vm& description) const;
 
@@ -51,6 +56,7 @@ class Source final : public Participant {
   void pause(std::string by);
   void resume();
   void set_bandwidth(uint64_t bits_per_s);
+  void move_deadline(const api::Deadline& deadline) { exporter_.move_deadline(deadline); }
   void set_max_stall(Duration max_stall);
   uint64_t bandwidth_bits_per_s() const { return exporter_.bandwidth_bits_per_s(); }
 
@@ -65,23 +71,32 @@ class Source final : public Participant {
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
+  bool pack_queued(Message& message) override { return exporter_.produce_queued(message); }
   void on_tick(wire::Heartbeat& heartbeat) override;
   // Its dial may have been under way since before the wait for a link ended.
-  void on_new_link() override { link_up_ = protocol_.suspended(); }
+  void on_new_link() override {
+    link_up_ = protocol_.suspended();
+    exporter_.drop_queued();
+  }
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
 
+  bool survey_some();
   Status on_accept(const wire::Accept& accept);
   Status on_ready(const wire::Ready& ready);
   Status on_resumed(const wire::Resumed& resumed);
   void hear_of_silent(const wire::Tally& tally);
   protocol::Remaining remaining() const;
   void hear_of_progress(const wire::Heartbeat& heartbeat);
-  void watch_those_without_loan();
+  bool stalled() const;
+  void mourn_those_at_home();
+  bool may_stand_together() const;
+  bool takes_turn(GuestIndex guest);
   void hand_over_due();
   void send_handover();
 
   void carry_out(const protocol::Send& sent);
+  void carry_out(protocol::HangUp) { link_up_ = false; }
   void carry_out(protocol::Pause pause);
   void carry_out(protocol::HandOver handover);
   void carry_out(protocol::Redirect redirect);
@@ -90,6 +105,7 @@ class Source final : public Participant {
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::HoldClients hold);
   void carry_out(protocol::Resume resume);
+  void carry_out(protocol::Retire retire);
   void carry_out(protocol::RunAhead ahead);
   void carry_out(const auto& order) { obey(order); }
 
@@ -97,13 +113,15 @@ class Source final : public Participant {
   Exporter exporter_;
   Lender lender_;
   Report report_;
+  std::unique_ptr<Listing> listing_;  // If it has a prepared copy.
+  enum class Listed { kNot, kPartly, kAll } listed_ = Listed::kAll;
+  Turns turns_;
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
-  wire::Handover handover_;           // Guests that pause together go in one message.
-  wire::Ready there_;                 // The guests' processes on the destination.
-  protocol::Guests silent_;           // Those that show no life there.
-  wire::Pages returned_;              // Those of the last Returned.
-  uint32_t guests_booted_ = 0;        // On the destination, while it builds.
-  bool peer_lacks_registry_ = false;  // As it last said.
+  wire::Handover handover_;     // Guests that pause together go in one message.
+  wire::Ready there_;           // The guests' processes on the destination.
+  wire::Pages returned_;        // Those of the last Returned.
+  uint32_t guests_booted_ = 0;  // On the destination, while it builds.
+  bool finished_ = false;       // The protocol has, and the last receipts have arrived.
 
   // Leases go by the round trip of the empty path, which a slow link never shows again once the
   // copy has begun. So the copy lets the first heartbeat after the Accept go ahead of it.
@@ -111,10 +129,8 @@ class Source final : public Participant {
   Sounding sounding_ = Sounding::kDue;
 
   // For guests that stand still without a loan.
-  std::optional<uint64_t> peers_sweeps_;  // An earlier release does not tell of its audit.
+  uint64_t peers_sweeps_ = 0;
   Instant advanced_at_{};  // The last handover, landing of pages, or step of either audit.
-  int stalls_ = 0;         // How often this link has seemed to stall.
-  Instant suspect_until_{};
 };
 
 }  // namespace caravan

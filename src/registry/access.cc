@@ -23,16 +23,24 @@ Condition is_current(const Incarnation& self) {
 
 Status check_current(const Incarnation& self, const Snapshot& snapshot) {
   const Snapshot::Entry* const latest = snapshot.find(keys::incarnation(self.host));
-  if (latest == nullptr) {
-    return error(Code::kFailedPrecondition,
-                 "etcd has no record of host '{}'; if it lost its data, restart the agent",
-                 self.host);
-  }
+  if (latest == nullptr) return unknown_host(self.host);
   if (latest->value == std::to_string(self.number)) return ok();
   return error(
       Code::kAborted,
       "another agent has taken over host '{}', or it has been deleted (incarnation {}, not {})",
       self.host, printable(latest->value), self.number);
+}
+
+Status unknown_host(const std::string& host) {
+  return error(Code::kFailedPrecondition, "etcd has no record of host '{}'", host);
+}
+
+Status unknown_migration(const std::string& id) {
+  return error(Code::kNotFound, "no migration has the id '{}'; see `caravan migration list`", id);
+}
+
+Status forgotten(const std::string& host, const std::string& id) {
+  return error(Code::kDataLoss, "etcd has forgotten migration {} of host {}", id, host);
 }
 
 Status until_applied(const std::function<Result<bool>()>& attempt) {

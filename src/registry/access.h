@@ -2,37 +2,35 @@
 
 // The ways of reading and writing that the parts of the registry have in common.
 
-#include <algorithm>
 #include <functional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/batches.h"
 #include "registry/registry.h"
 #include "registry/store.h"
 #include "registry/validation.h"
 
 namespace caravan {
 
-// Cuts `items` into runs of at most `size`, for what would not fit one request.
-template <typename Item>
-std::vector<std::span<const Item>> batches_of(std::span<const Item> items, size_t size) {
-  std::vector<std::span<const Item>> batches;
-  for (; !items.empty(); items = items.subspan(batches.back().size())) {
-    batches.push_back(items.first(std::min(size, items.size())));
-  }
-  return batches;
-}
-
 // What follows `prefix` in the keys, up to any '/': in order, and each once. What is not a
 // well-formed name is left out.
 std::vector<std::string> names_under(const Snapshot& snapshot, const std::string& prefix);
+
+// NOT_FOUND if it has no record among these keys.
+Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name);
 
 // An agent counts only while it is its host's latest incarnation: as the condition of a write, as a
 // check of a snapshot that includes that key, and as a read that makes the check.
 Condition is_current(const Incarnation& self);
 Status check_current(const Incarnation& self, const Snapshot& snapshot);
 Result<Snapshot> read_as(Store& store, const Incarnation& self, std::vector<KeyRange> ranges);
+
+Status unknown_host(const std::string& host);  // To its own agent.
+Status unknown_migration(const std::string& id);
+// DATA_LOSS, for a host that holds guests of a migration, and so knows that it had a record.
+Status forgotten(const std::string& host, const std::string& id);
 
 // Runs `attempt`, which reads and then writes on the condition that what it read still stands,
 // until it says that its write was applied.

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <iterator>
 
 #include "base/ids.h"
 
@@ -66,14 +65,9 @@ void Account::apply_to(api::Migration& status) const {
   const auto quarantined = [&](const std::string& vm) {
     return among(status.quarantined_vms(), vm) || among(status.resolved_vms(), vm);
   };
-  // A refusal that came after the source had stopped waiting does not change what it reported.
-  std::vector<std::string> given_up = unconfirmed;
-  std::ranges::copy_if(left_out, std::back_inserter(given_up), quarantined);
-  if (!given_up.empty() && std::ranges::all_of(given_up, quarantined)) {
-    status.mutable_committed_vms()->Add(given_up.begin(), given_up.end());
-    const bool all = status.committed_vms_size() == status.vms_size();
-    status.set_state(all ? api::Migration::COMMITTED : api::Migration::ABORTED);
-  }
+  const auto resolved = [&](const std::string& vm) { return among(status.resolved_vms(), vm); };
+  if (!unconfirmed.empty() && std::ranges::all_of(unconfirmed, resolved))
+    status.set_state(api::Migration::ABORTED);
   for (const std::string& vm : at_risk) {
     if (among(confirmed, vm) && !quarantined(vm) && !among(status.missing_vms(), vm))
       status.add_missing_vms(vm);
@@ -91,7 +85,11 @@ void Account::apply_to(api::Migration& status) const {
   if (status.state() == api::Migration::UNCONFIRMED) {
     status.set_reason(fmt::format("{} has not said that it runs the VMs", status.destination()));
   } else if (status.state() == api::Migration::ABORTED) {
-    status.set_reason(fmt::format("{} did not take over every VM", status.destination()));
+    status.set_reason(
+        unconfirmed.empty()
+            ? fmt::format("{} did not take over every VM", status.destination())
+            : fmt::format("an operator decided before {} had said whether it runs the VMs",
+                          status.destination()));
   }
 }
 

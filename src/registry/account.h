@@ -48,8 +48,8 @@ struct Account {
   bool has_missing() const;
   // To follow a reason, for some of the VMs that are at risk.
   std::string warning(const std::vector<std::string>& vms) const;
-  // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none. Its
-  // `quarantined_vms` and `resolved_vms` count as confirmed, since the source has stopped waiting.
+  // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none. No
+  // word is awaited for its `resolved_vms`.
   void apply_to(api::Migration& status) const;
 };
 
@@ -62,6 +62,13 @@ inline bool has_figures(const api::Migration& status) { return status.unknown_fi
 // that is known, it is too early to call it missing, and without that warning it must not be called
 // committed.
 void withhold_missing(api::Migration& status);
+
+// A cancel has put its copies in quarantine, and it stays as it is until the destination speaks or
+// an operator decides.
+inline bool awaits_operator(const api::Migration& status) {
+  return status.state() == api::Migration::UNCONFIRMED &&
+         status.waits_for() == api::Migration::OPERATOR;
+}
 
 Account account_of(const Decision& whole, std::span<const Decision> rounds);
 

@@ -1,13 +1,13 @@
 // What follows a commit: the list of arrivals, each host's word, and the way back for what the list
 // leaves out. migration/protocol/commit.h says who writes what, and when.
 
-#include <algorithm>
+#include <set>
 
+#include "base/batches.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/ownership.h"
 #include "registry/registry.h"
-#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -59,6 +59,15 @@ std::string list_of(std::span<const std::string> arrivals, bool by_source) {
   return list.SerializeAsString();
 }
 
+Status write_each(Store& store, const Incarnation& self, std::span<const Transaction> parts) {
+  for (const auto some : batches_of(parts, kMaxGroup)) {
+    Transaction batch{.conditions = {is_current(self)}};
+    batch.add_parts({some.begin(), some.end()});
+    RETURN_IF_ERROR(store.transact(batch).status());
+  }
+  return ok();
+}
+
 }  // namespace
 
 std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& id) {
@@ -81,19 +90,17 @@ Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id) {
 }
 
 Result<Decision> Registry::list_arrivals(const Incarnation& self, const records::Migration& move,
-                                         std::span<const std::string> arrivals) {
+                                         std::span<const std::string> arrivals,
+                                         bool after_withdrawal) {
   RETURN_IF_ERROR(transfer(*store_, move));
   const std::string& id = move.status().id();
   const std::string key = keys::arrivals(id);
-  const Transaction listing{
-      .conditions = {is_current(self), Condition::absent(KeyRange::only(key))},
-      .writes = {{key, list_of(arrivals, self.host == move.status().source())}}};
+  Transaction listing{.conditions = {is_current(self), Condition::absent(KeyRange::only(key))},
+                      .writes = {{key, list_of(arrivals, self.host == move.status().source())}}};
   // A write that was sent before a withdrawal must not land after it. Its sender may have seen the
   // first list since, and acted on that.
-  Transaction first = listing;
-  first.conditions.push_back(Condition::absent(KeyRange::only(keys::withdrawn(id))));
-  Result<Decision> decision = decision_after(*store_, self, first, move);
-  if (!decision.ok() || decision->arrivals || !decision->withdrawn) return decision;
+  if (!after_withdrawal)
+    listing.conditions.push_back(Condition::absent(KeyRange::only(keys::withdrawn(id))));
   return decision_after(*store_, self, listing, move);
 }
 
@@ -130,18 +137,18 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
                                                      const records::Migration& move,
                                                      std::span<const std::string> names,
                                                      std::span<const std::string> reclaimed) {
+  const std::set<std::string_view> wanted(names.begin(), names.end());
+  const std::set<std::string_view> to_mark(reclaimed.begin(), reclaimed.end());
   std::vector<records::Vm> returned;
   std::vector<Transaction> parts;
   for (const records::Vm& vm : move.vms()) {
-    if (std::ranges::count(names, vm.name()) == 0) continue;
+    if (!wanted.contains(vm.name())) continue;
     parts.push_back(
         plan_replacement(after_move(vm, move), returned.emplace_back(after_return(vm))));
-    if (std::ranges::count(reclaimed, vm.name()) > 0)
+    if (to_mark.contains(vm.name()))
       parts.back().writes.push_back({keys::reclaimed(move.status().id(), vm.name()), ""});
   }
-  Transaction all{.conditions = {is_current(self)}};
-  all.add_parts(std::move(parts));
-  RETURN_IF_ERROR(store_->transact(all).status());
+  RETURN_IF_ERROR(write_each(*store_, self, parts));
 
   ASSIGN_OR_RETURN(const Snapshot owned,
                    read_as(*store_, self,
@@ -156,35 +163,10 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
   std::vector<Transaction> marks;
   for (const records::Vm& vm : returned) {
     const std::string key = keys::reclaimed(move.status().id(), vm.name());
-    if (std::ranges::count(reclaimed, vm.name()) > 0 && !owned.has(key))
-      marks.push_back({.writes = {{key, ""}}});
+    if (to_mark.contains(vm.name()) && !owned.has(key)) marks.push_back({.writes = {{key, ""}}});
   }
-  if (marks.empty()) return returned;
-  Transaction late{.conditions = {is_current(self)}};
-  late.add_parts(std::move(marks));
-  RETURN_IF_ERROR(store_->transact(late).status());
+  RETURN_IF_ERROR(write_each(*store_, self, marks));
   return returned;
-}
-
-Status Registry::attest_revival(const std::string& id, const records::Vm& vm) {
-  if (!security_ || id.empty()) return ok();
-  return store_
-      ->transact(
-          {.conditions = {Condition::equals(keys::outcome(id), keys::kCommit)},
-           .writes = {{keys::revived(id, vm.name()), Signatures(security_).revival(id, vm)}}})
-      .status();
-}
-
-Result<std::vector<records::Vm>> Registry::revived_on(const std::string& host,
-                                                      const std::string& id,
-                                                      std::vector<records::Vm> vms) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::revived(id))}));
-  Signatures signatures(security_);
-  std::erase_if(vms, [&](const records::Vm& vm) {
-    const Snapshot::Entry* const entry = snapshot.find(keys::revived(id, vm.name()));
-    return entry == nullptr || !signatures.is_revival_by(host, id, vm, entry->value);
-  });
-  return vms;
 }
 
 Status Registry::give_word(const Incarnation& self, const std::string& id,

@@ -25,7 +25,7 @@ TEST_P(WithdrawalTest, ADestinationErasesItsListOnlyOnce) {
   must(registry_.list_arrivals(b_, move_, all_));
   EXPECT_TRUE(must(registry_.withdraw_arrivals(b_, move_, all_)).withdrawn);
   EXPECT_FALSE(listed());
-  EXPECT_TRUE(must(registry_.list_arrivals(b_, move_, all_)).arrivals);
+  EXPECT_TRUE(must(registry_.list_arrivals(b_, move_, all_, /*after_withdrawal=*/true)).arrivals);
   EXPECT_TRUE(must(registry_.withdraw_arrivals(b_, move_, all_)).arrivals);
 }
 

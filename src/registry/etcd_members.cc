@@ -1,10 +1,8 @@
 #include "registry/etcd_members.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
-#include <grpcpp/create_channel.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/security/credentials.h>
@@ -13,6 +11,7 @@
 #include <utility>
 
 #include "base/socket.h"
+#include "security/dialling.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
@@ -26,17 +25,19 @@ constexpr Duration kSilence = 500ms;
 // slowest can be a quarter of a second behind the others.
 constexpr Duration kUrgentSilence = 25ms;
 // The pause after every member has refused, as they do during an election.
-constexpr Duration kPause = 100ms;
+constexpr Duration kFirstPause = 100ms;
+constexpr Duration kLongestPause = 800ms;
+constexpr Duration kLongestUrgentPause = 200ms;
 // TCP repeats what was lost ever more seldom, so a connection can sleep for seconds after a cut has
-// healed, and a lease lapse meanwhile. A renewal that is so long unanswered tries a new one too.
+// healed, and a lease lapse meanwhile. A call that is so long unanswered may try a new one too.
 constexpr Duration kRedial = 1s;
-// etcd hangs up on clients that ping more often than every 5 s.
-constexpr Duration kPingInterval = 10s;
-
-gpr_timespec to_deadline(Instant instant) {
-  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                      gpr_time_from_nanos((instant - Clock::now()).count(), GPR_TIMESPAN));
-}
+constexpr Duration kLongestRedial = EtcdMembers::kPatience - kSilence;
+// A ping that goes unanswered ends its connection, so frequent ones would have a whole fleet dial
+// after a standstill of the members. TCP finds a dead path, and a redial any other.
+constexpr Duration kPingInterval = 5min;
+// When a fleet dials at once, callers who gave up sooner would only join the queue again, and it
+// would never shorten. A member that cannot be reached is still given up within seconds, by TCP.
+constexpr Duration kHandshake = 30s;
 
 // How long a call has left. A process that stands still is not listening, so that does not count.
 class Patience {
@@ -91,8 +92,6 @@ class Race {
     attempt.member = member;
     attempt.channel = channel;
     attempt.response.reset(prototype_.New());
-    // A member that is cut off from the rest then refuses at once.
-    attempt.context.AddMetadata("hasleader", "true");
     const auto call = grpc::TemplatedGenericStub<Message, Message>(channel).PrepareUnaryCall(
         &attempt.context, method_, request_, &queue_);
     call->StartCall();
@@ -115,20 +114,18 @@ class Race {
   std::deque<Attempt> attempts_;
 };
 
-// Whether etcd itself has spoken, so that asking again would change nothing.
-bool is_answer(const std::string& method, const grpc::Status& status) {
-  switch (status.error_code()) {
-    case grpc::OK:
-    case grpc::NOT_FOUND:
-      return true;
-    case grpc::INVALID_ARGUMENT:
-      // A change to any user voids every request that is in flight.
-      return !absl::StrContains(status.error_message(), "revision of auth store is old");
-    case grpc::FAILED_PRECONDITION:
-      return method.starts_with(EtcdMembers::kAuthService);
-    default:
-      return false;
-  }
+// Whether a member has said why it serves no such call for now.
+bool is_refusal(const grpc::Status& status) {
+  const grpc::StatusCode code = status.error_code();
+  return code == grpc::RESOURCE_EXHAUSTED || code == grpc::UNAUTHENTICATED ||
+         code == grpc::UNIMPLEMENTED;
+}
+
+// Whether asking again, or elsewhere, would change nothing.
+bool is_answer(const grpc::Status& status) {
+  const grpc::StatusCode code = status.error_code();
+  return !is_refusal(status) && code != grpc::UNAVAILABLE && code != grpc::CANCELLED &&
+         code != grpc::DEADLINE_EXCEEDED && code != grpc::UNKNOWN && code != grpc::INTERNAL;
 }
 
 }  // namespace
@@ -146,14 +143,11 @@ Result<EtcdMembers::Target> EtcdMembers::target_of(const std::string& url) {
   absl::string_view address = absl::StripSuffix(url, "/");
   const bool tls = absl::ConsumePrefix(&address, "https://");
   const bool has_scheme = tls || absl::ConsumePrefix(&address, "http://");
-  const size_t colon = address.rfind(':');
-  uint32_t port = 0;
-  if (!has_scheme || colon == 0 || colon == absl::string_view::npos ||
-      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
+  const Result<HostPort> target = HostPort::parse(std::string(address));
+  if (!has_scheme || !target.ok()) {
     return invalid("'{}' is not an etcd URL: write http://HOST:PORT or https://HOST:PORT", url);
   }
-  const std::string target(address);
-  return Target{(Endpoint::parse(target).ok() ? "ipv4:" : "dns:///") + target, tls};
+  return Target{*target, tls};
 }
 
 EtcdMembers::Channels EtcdMembers::channels() {
@@ -169,63 +163,102 @@ std::shared_ptr<grpc::Channel> EtcdMembers::dial(const Target& target) const {
   grpc::SslCredentialsOptions identity;
   if (const auto latest = security_ ? security_->credentials() : nullptr)
     identity = {latest->authority, latest->key, latest->certificate};
-  return grpc::CreateCustomChannel(
+  return channel_to(
       target.address,
       target.tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
-      direct_channel_arguments(kPingInterval));
+      direct_channel_arguments(kPingInterval, kHandshake));
+}
+
+bool EtcdMembers::may_redial() {
+  const MutexLock lock(mutex_);
+  if (Clock::now() < next_redial_) return false;
+  next_redial_ = Clock::now() + redials_.next();
+  return true;
 }
 
 Status EtcdMembers::call(const std::string& method, const Message& request, Message& response,
-                         bool urgent) {
+                         bool urgent, bool redial) {
   const size_t first = preferred_;
   const Channels to_members = channels();
   const size_t count = to_members.size();
   Race race(method, request, response);
   grpc::Status trouble(grpc::DEADLINE_EXCEEDED, "no reply");
+  Backoff silences(2 * kSilence, kPatience);
+  // A whole fleet may be sending heartbeats.
+  Backoff pauses(redial ? kLongestPause : kFirstPause,
+                 urgent ? kLongestUrgentPause : kLongestPause);
   size_t started = 0;
   size_t redialled = 0;
-  Instant next_start = Clock::now();
-  Instant next_redial = method == kRenewal ? next_start + kRedial : kNever;
+  const Instant began = Clock::now();
+  Instant next_start = began;
+  // Second tries at members that are only slow would keep them so.
+  const Duration first_silence = std::clamp(3 * last_answer_took_.load(), kRedial, kLongestRedial);
+  Instant next_redial = redial ? began + first_silence : kNever;
   for (Patience patience; patience.lasts();) {
     if (Clock::now() >= next_start) {
       const size_t member = (first + started++) % count;
       race.start(member, to_members[member]);
-      const Duration silence = urgent && started < count ? kUrgentSilence : kSilence;
+      Duration silence = urgent && started < count ? kUrgentSilence : kSilence;
+      // Each member that hears a heartbeat takes the host over, after a handshake.
+      if (redial && started == 1) silence = first_silence;
+      if (!urgent && started >= count) silence = silences.next();
       next_start = count > 1 ? Clock::now() + silence : kNever;
     }
     if (Clock::now() >= next_redial) {
       const size_t member = (first + redialled++) % count;
-      race.start(member, dial(targets_[member]));
+      const bool connected = to_members[member]->GetState(false) == GRPC_CHANNEL_READY;
+      if (connected && may_redial()) race.start(member, dial(targets_[member]));
       next_redial = Clock::now() + kRedial;
     }
     const Race::Attempt* const ended =
         race.next_to_end(std::min({next_start, next_redial, patience.next_look()}));
     if (ended == nullptr) continue;
-    if (is_answer(method, ended->status)) {
+    if (is_answer(ended->status)) {
       preferred_ = ended->member;
-      if (ended->channel != to_members[ended->member]) {
-        const MutexLock lock(mutex_);
-        if (channels_[ended->member] == to_members[ended->member])
-          channels_[ended->member] = ended->channel;
-      }
+      if (redial)
+        last_answer_took_ = ended->channel == to_members[first] ? Clock::now() - began : 0s;
       if (security_) security_->note_etcd(peer_certificate(ended->context.auth_context().get()));
       response.GetReflection()->Swap(&response, ended->response.get());
+      const MutexLock lock(mutex_);
+      if (channels_[ended->member] == to_members[ended->member])
+        channels_[ended->member] = ended->channel;
+      if (redial && Clock::now() < began + kSilence) {
+        redials_.reset();
+        next_redial_ = {};
+      }
       return from_grpc(ended->status);
     }
-    trouble = ended->status;
-    next_start = Clock::now() + (started % count == 0 ? kPause : 0s);
+    // An agent goes on as if etcd were away, since it may yet be given another certificate.
+    if (ended->status.error_code() == grpc::UNAUTHENTICATED && security_ &&
+        security_->holder().is_person()) {
+      return {Code::kPermissionDenied, ended->status.error_message()};
+    }
+    if (is_refusal(ended->status) || !is_refusal(trouble)) trouble = ended->status;
+    if (is_refusal(ended->status)) next_redial = kNever;
+    next_start = Clock::now() + (started % count == 0 ? pauses.next() : 0s);
   }
-  if (trouble.error_code() == grpc::PERMISSION_DENIED) {
+  if (redial) last_answer_took_ = 0s;
+  return explain(trouble);
+}
+
+Status EtcdMembers::explain(const grpc::Status& trouble) const {
+  const std::string& message = trouble.error_message();
+  if (!is_refusal(trouble)) {
     return error(Code::kUnavailable,
-                 "etcd at {} has not admitted this certificate; unless it was revoked, run "
-                 "`caravan etcd secure` with the "
-                 "folder in which it was issued",
+                 "etcd at {} did not answer within {} s ({}); check that most of its members run "
+                 "and can be reached",
+                 urls_, to_seconds(kPatience), message);
+  }
+  if (message.starts_with("unknown service")) {  // So says a server that is written in Go.
+    return error(Code::kUnavailable,
+                 "{} is a bare etcd, with no registry before it; stop it, and start each member "
+                 "with `caravan etcd serve`, as the upgrade to 0.2.0 in CHANGELOG.md says",
                  urls_);
   }
-  return error(Code::kUnavailable,
-               "etcd at {} did not answer within {} s ({}); check that most of its members run and "
-               "can be reached",
-               urls_, to_seconds(kPatience), trouble.error_message());
+  return error(Code::kUnavailable, "etcd at {} refuses: {}", urls_,
+               message.empty() ? "it has no such call, so check the address, and that it is of "
+                                 "this release or a later one"
+                               : message);
 }
 
 }  // namespace caravan

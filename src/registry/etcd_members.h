@@ -10,34 +10,36 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/endpoint.h"
 #include "base/status.h"
+#include "registry/backoff.h"
 #include "security/credentials.h"
 
 namespace caravan {
 
-// Gets a request answered by whichever member of an etcd cluster can. Thread-safe.
+// Gets a request answered by whichever member's registry can. Thread-safe.
 class EtcdMembers {
  public:
   static constexpr Duration kPatience = 3500ms;
-  static constexpr const char* kAuthService = "/etcdserverpb.Auth/";
-  static constexpr const char* kRenewal = "/etcdserverpb.Lease/LeaseKeepAlive";
 
   static Result<std::unique_ptr<EtcdMembers>> parse(std::string_view urls,
                                                     const Security& security);
 
   void prefer(uint64_t member) { preferred_ = member % targets_.size(); }
+  size_t preferred() const { return preferred_; }
 
   // Starts with the member that answered last. Silence cannot tell a slow member from a frozen one,
   // so after a while the next is asked as well, and the first answer counts: a request may run more
-  // than once. Fails with etcd's own INVALID_ARGUMENT or NOT_FOUND, or its auth service's
-  // FAILED_PRECONDITION, or else with UNAVAILABLE. A caller whom etcd has not admitted yet is thus
-  // treated as one who cannot reach it yet.
+  // than once. With `redial`, a member that stays silent is also tried on a new connection.
+  //
+  // A failure that the registry means as its answer comes through, and so does the refusal of a
+  // person's certificate, as PERMISSION_DENIED. Any other is UNAVAILABLE, and names its cause.
   Status call(const std::string& method, const google::protobuf::Message& request,
-              google::protobuf::Message& response, bool urgent = false);
+              google::protobuf::Message& response, bool urgent = false, bool redial = false);
 
  private:
   struct Target {
-    std::string address;  // In gRPC's notation.
+    HostPort address;
     bool tls = false;
   };
   using Channels = std::vector<std::shared_ptr<grpc::Channel>>;
@@ -49,6 +51,8 @@ class EtcdMembers {
   // They are made afresh when the credentials change.
   Channels channels();
   std::shared_ptr<grpc::Channel> dial(const Target& target) const;
+  bool may_redial();
+  Status explain(const grpc::Status& trouble) const;
 
   std::string urls_;
   Security security_;
@@ -56,7 +60,12 @@ class EtcdMembers {
   Mutex mutex_;
   std::shared_ptr<const Credentials> credentials_ GUARDED_BY(mutex_);
   Channels channels_ GUARDED_BY(mutex_);
+  // A handshake costs a member more than many calls, so one that is slow must get ever fewer.
+  Backoff redials_ GUARDED_BY(mutex_){8s, 60s};
+  Instant next_redial_ GUARDED_BY(mutex_);
   std::atomic<size_t> preferred_ = 0;
+  // Of the last call with `redial`, if its first try was answered.
+  std::atomic<Duration> last_answer_took_{0s};
 };
 
 }  // namespace caravan

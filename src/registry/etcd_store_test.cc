@@ -1,5 +1,6 @@
 #include "registry/etcd_store.h"
 
+#include "registry/hosts_service.h"
 #include "registry/registry_testing.h"
 
 namespace caravan {
@@ -25,8 +26,9 @@ TEST(EtcdStoreTest, FindsAMemberByName) {
 TEST(EtcdStoreTest, WorksOverMutualTls) {
   const TestAuthority authority;
   const TestEtcd etcd(1, &authority);
-  Registry registry(must(connect_to_etcd(etcd.urls(), authority.of_host("a"))));
-  must(registry.keep_alive(must(registry.register_host(host_at("a", "192.0.2.1:1")))));
+  HostRegistry agent("a", must(connect_as_host(etcd.urls(), authority.of_host("a"), 0)));
+  must(agent.register_host(host_at("a", "192.0.2.1:1")));
+  must(agent.sync());
 
   const TestAuthority other;
   for (const Security& credentials :
@@ -34,6 +36,23 @@ TEST(EtcdStoreTest, WorksOverMutualTls) {
     EXPECT_THAT(put(*must(connect_to_etcd(etcd.urls(), credentials))),
                 FailsWith(Code::kUnavailable, etcd.urls()));
   }
+}
+
+TEST(EtcdStoreTest, AViewerReadsMoreRangesThanOneTransactionHolds) {
+  const TestAuthority authority;
+  const TestEtcd etcd(1, &authority);
+  std::vector<KeyRange> ranges;
+  std::vector<Transaction> writes;
+  for (int i = 0; i < 300; ++i) {
+    ranges.push_back(KeyRange::only(fmt::format("/caravan/labels/{}", i)));
+    writes.push_back({.writes = {{ranges.back().begin, "v"}}});
+  }
+  Transaction all;
+  all.add_parts(std::move(writes));
+  must(etcd.connect()->transact(all));
+  const auto viewer = must(connect_to_etcd(etcd.urls(), authority.of_viewer("noc")));
+  EXPECT_EQ(must(viewer->read(ranges)).entries.size(), 300);
+  EXPECT_THAT(viewer->transact(all), FailsWith(Code::kPermissionDenied, "viewer 'noc'"));
 }
 
 TEST(EtcdStoreTest, NamesASilentEtcdAndRecoversWithIt) {
@@ -89,6 +108,14 @@ TEST_P(EtcdFailoverTest, AMinorityDecidesNothing) {
   etcd_.signal((leader + 2) % 3, GetParam());
   EXPECT_THAT(Registry(etcd_.connect(leader)).decide({"a", 1}, "m1", Outcome::kAbort),
               FailsWith(Code::kUnavailable, etcd_.urls(leader)));
+}
+
+// Such a member may have missed a revocation.
+TEST_P(EtcdFailoverTest, AMinorityJudgesNoCondition) {
+  const size_t leader = etcd_.leader();
+  etcd_.signal((leader + 1) % 3, GetParam());
+  etcd_.signal((leader + 2) % 3, GetParam());
+  EXPECT_FALSE(etcd_.socket(leader)->transact({{Condition::absent(KeyRange::only("k"))}}).ok());
 }
 
 }  // namespace

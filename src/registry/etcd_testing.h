@@ -1,6 +1,6 @@
 #pragma once
 
-// For tests only: a real etcd cluster on free loopback ports.
+// For tests only: a real etcd cluster, with a registry in this process before each member.
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -16,8 +16,10 @@
 #include <vector>
 
 #include "base/socket.h"
+#include "registry/etcd_socket.h"
 #include "registry/etcd_store.h"
 #include "registry/memory_store.h"
+#include "registry/server.h"
 #include "security/testing.h"
 #include "security/x509.h"
 
@@ -29,13 +31,13 @@ class TestEtcd {
   explicit TestEtcd(size_t size = 1, const TestAuthority* authority = nullptr) : members_(size) {
     std::vector<std::string> peers;
     for (size_t i = 0; i < size; ++i) {
-      members_[i].url = reserve_url(authority != nullptr ? "https" : "http");
-      members_[i].peer_url = reserve_url("http");
+      members_[i].peer_url = reserve_url();
       peers.push_back(fmt::format("m{}={}", i, members_[i].peer_url));
     }
     std::vector<std::string> flags = {fmt::format("--initial-cluster={}", fmt::join(peers, ","))};
-    if (authority != nullptr) add_tls_flags(*authority, flags);
     for (size_t i = 0; i < size; ++i) start(i, flags);
+    for (size_t i = 0; i < size; ++i)
+      serve(i, authority != nullptr ? authority->of_member() : nullptr);
 
     if (authority != nullptr) security_ = authority->of_operator();
     for (const Member& member : members_) {
@@ -72,6 +74,11 @@ class TestEtcd {
     return must(connect_to_etcd(urls(first), security_));
   }
 
+  std::shared_ptr<Store> socket(size_t member) const {
+    return std::make_shared<EtcdSocket>(folder_.path() / fmt::format("m{}:0", member));
+  }
+
+  // To its etcd alone.
   void signal(size_t member, int signal) const {
     const pid_t pid = members_[member].pid;
     siginfo_t ignored{};
@@ -100,25 +107,25 @@ class TestEtcd {
     std::string url;
     std::string peer_url;
     pid_t pid = 0;
+    std::unique_ptr<RegistryServer> registry;
   };
 
   // A socket that is bound but not listening keeps the port from being handed to anyone else, and
   // still lets etcd listen on it.
-  std::string reserve_url(std::string_view scheme) {
+  std::string reserve_url() {
     const Fd& socket = ports_.emplace_back(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const int on = 1;
     const sockaddr_in any{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     CHECK(::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0);
     CHECK(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any) == 0);
-    return fmt::format("{}://{}", scheme, Endpoint::of_socket(socket).to_string());
+    return "http://" + Endpoint::of_socket(socket).to_string();
   }
 
-  static void add_tls_flags(const TestAuthority& authority, std::vector<std::string>& flags) {
-    must(issue_etcd_certificate(authority.path(), {{"127.0.0.1"}}));
-    const auto files = IdentityFiles::of_etcd(authority.path());
-    flags.insert(flags.end(),
-                 {"--client-cert-auth", "--cert-file", files.certificate, "--key-file", files.key,
-                  "--trusted-ca-file", IdentityFiles::of_authority(authority.path()).certificate});
+  void serve(size_t index, const Security& identity) {
+    Member& member = members_[index];
+    member.registry = std::make_unique<RegistryServer>(socket(index), identity);
+    must(member.registry->listen(must(Endpoint::parse("127.0.0.1:0"))));
+    member.url = (identity ? "https://" : "http://") + member.registry->address().to_string();
   }
 
   std::string log_path(size_t member) const {
@@ -128,9 +135,10 @@ class TestEtcd {
   void start(size_t index, std::vector<std::string> command) {
     Member& member = members_[index];
     const std::string name = fmt::format("m{}", index);
+    const std::string url = fmt::format("unix://{}:0", name);
     command.insert(command.begin(), {"etcd", "--name", name, "--data-dir", folder_.path() / name,
-                                     "--listen-client-urls", member.url, "--advertise-client-urls",
-                                     member.url, "--listen-peer-urls", member.peer_url,
+                                     "--listen-client-urls", url, "--advertise-client-urls", url,
+                                     "--listen-peer-urls", member.peer_url,
                                      "--initial-advertise-peer-urls", member.peer_url});
     std::vector<char*> arguments(command.size() + 1);
     std::ranges::transform(command, arguments.begin(), [](auto& word) { return word.data(); });
@@ -142,7 +150,7 @@ class TestEtcd {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // Even if the test crashes.
     ::dup2(log.get(), STDOUT_FILENO);
     ::dup2(log.get(), STDERR_FILENO);
-    ::execvp(arguments[0], arguments.data());
+    if (::chdir(folder_.path().c_str()) == 0) ::execvp(arguments[0], arguments.data());
     ::_exit(127);
   }
 

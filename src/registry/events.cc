@@ -11,6 +11,9 @@
 namespace caravan {
 namespace {
 
+// In revisions: how far behind the last key a new one may be.
+constexpr int64_t kSlack = 1024;
+
 std::string first_key_of(int64_t revision) {
   return fmt::format("{}{:016x}", keys::events(), std::max<int64_t>(revision, 0));
 }
@@ -38,13 +41,8 @@ Result<Revision> current_revision(Store& store) {
   return nothing.revision;
 }
 
-Status validate_event(const api::Event& event, const std::string& /*key*/) {
-  for (const std::string& host : event.hosts()) RETURN_IF_ERROR(check_name("host", host));
-  return event.migration().empty() ? ok() : check_name("migration", event.migration());
-}
-
 Result<api::Event> event_in(const Snapshot& snapshot, const std::string& key) {
-  return decode<api::Event>(snapshot, key, validate_event);
+  return decode<api::Event>(snapshot, key);
 }
 
 std::string abridged(const std::string& text) {
@@ -81,10 +79,10 @@ api::Event event_of(const std::string& who, const Deed& deed) {
 Status record_events(Store& store, std::span<const api::Event> events) {
   ASSIGN_OR_RETURN(Revision known, current_revision(store));
   return until_applied([&]() -> Result<bool> {
-    // The time also spares writers that saw the same revision from getting in each other's way.
     const std::string stem =
         fmt::format("{}-{:012x}-{}-", first_key_of(raw(known)), unix_ms(), events.front().id());
-    Transaction write{.conditions = {Condition::absent(from(stem))},
+    const KeyRange far_ahead = from(first_key_of(raw(known) + kSlack));
+    Transaction write{.conditions = {Condition::absent(far_ahead)},
                       .reads = {{from(stem), kMostEventsAtOnce}}};
     for (const api::Event& event : events) {
       write.writes.push_back(
@@ -98,7 +96,7 @@ Status record_events(Store& store, std::span<const api::Event> events) {
       if (is_forged(key, reply)) clearing.writes.push_back(Write::erase(key));
     }
     if (!clearing.writes.empty()) RETURN_IF_ERROR(store.transact(clearing).status());
-    return reply.has(write.writes.front().key);
+    return reply.applied;
   });
 }
 
@@ -143,7 +141,7 @@ Result<std::vector<api::Event>> EventReader::next() {
   if (cursor_.empty()) {
     ASSIGN_OR_RETURN(events, latest());
   } else {
-    ASSIGN_OR_RETURN(const Snapshot news, store_.glance({from(cursor_)}));
+    ASSIGN_OR_RETURN(const Snapshot news, store_.glance({from(floor_)}));
     const bool gone = cursor_ != keys::events() && !news.has(cursor_);
     ASSIGN_OR_RETURN(events, gone ? find_place_again() : take(news));
   }
@@ -163,6 +161,8 @@ Result<std::vector<api::Event>> EventReader::find_place_again() {
   anew.recent_ids_ = recent_ids_;
   ASSIGN_OR_RETURN(std::vector<api::Event> events, anew.latest());
   cursor_ = std::move(anew.cursor_);
+  floor_ = std::move(anew.floor_);
+  read_ = std::move(anew.read_);
   recent_ids_ = std::move(anew.recent_ids_);
   return events;
 }
@@ -173,11 +173,12 @@ Result<std::vector<api::Event>> EventReader::latest() {
   Snapshot found{now};
   std::set<std::string> wanted;
   bool too_old = false;
-  for (int64_t end = raw(now), width = 256;
+  for (int64_t end = raw(now), width = kSlack;
        end > 0 && !too_old && (filter_.limit == 0 || wanted.size() < filter_.limit);
        end -= width, width *= 4) {
     ASSIGN_OR_RETURN(Snapshot stretch,
                      store_.read_at(now, {{first_key_of(end - width), first_key_of(end)}}));
+    floor_ = first_key_of(end - width);
     bool any_recent = false;
     std::set<std::string> clocks;
     for (const auto& [key, entry] : stretch.entries) {
@@ -202,7 +203,8 @@ std::vector<api::Event> EventReader::take(const Snapshot& snapshot) {
   std::vector<api::Event> events;
   for (const auto& [key, entry] : snapshot.entries) {
     if (is_forged(key, snapshot)) break;
-    if (std::exchange(cursor_, key) == key) continue;
+    if (!read_.insert(key).second) continue;
+    cursor_ = std::max(cursor_, key);
     Result<api::Event> event = event_in(snapshot, key);
     if (!event.ok() || !matches(*event, filter_) ||
         std::ranges::count(recent_ids_, event->id()) > 0)
@@ -211,6 +213,9 @@ std::vector<api::Event> EventReader::take(const Snapshot& snapshot) {
     if (recent_ids_.size() > kRemembered) recent_ids_.pop_front();
     events.push_back(*std::move(event));
   }
+  const int64_t last = std::strtoll(cursor_.substr(keys::events().size(), 16).c_str(), nullptr, 16);
+  floor_ = std::max(floor_, first_key_of(last - kSlack));
+  read_.erase(read_.begin(), read_.lower_bound(floor_));
   return events;
 }
 

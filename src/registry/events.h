@@ -3,33 +3,23 @@
 // Who did what, across the fleet: a record for people to read, on which nothing else depends.
 //
 // An event's key begins with etcd's revision just before it was written, and is written only if no
-// key comes after it. So keys appear in order whatever the hosts' clocks say, and a follower needs
-// to remember only the last one that it has read. If that one has gone, it finds its place by time.
+// key comes far after it. So keys appear nearly in order whatever the hosts' clocks say, and
+// writers do not get in each other's way. A follower remembers the last few that it has read. If
+// the very last has gone, it finds its place by time.
 
 #include <deque>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "proto/model.pb.h"
+#include "registry/deed.h"
 #include "registry/store.h"
 
 namespace caravan {
 
 inline constexpr Duration kEventsKeptFor = 30 * 24h;
-inline constexpr size_t kMostEventsAtOnce = 64;
-
-// See api::Event.
-struct Deed {
-  std::string action;
-  std::string what;
-  std::string migration;
-  std::vector<std::string> hosts;
-  std::string error;
-};
-
-// It happens now. Long text is cut short, and what is not a name is left out.
-api::Event event_of(const std::string& who, const Deed& deed);
 
 // Safe to repeat: an event that is there twice is read once.
 Status record_events(Store& store, std::span<const api::Event> events);
@@ -63,7 +53,9 @@ class EventReader {
 
   Store& store_;
   const EventFilter filter_;
-  std::string cursor_;  // The last key that has been read.
+  std::string cursor_;          // The last key that has been read.
+  std::string floor_;           // No new key can come before it.
+  std::set<std::string> read_;  // The keys from there on.
   std::deque<std::string> recent_ids_;
 };
 

@@ -64,6 +64,20 @@ TEST_F(Events, AFollowerGetsALateOneAndNoneTwice) {
   EXPECT_THAT(latest(), ElementsAre("late", "1", "2"));
 }
 
+TEST(EventsFromAfar, TakeOneTryThoughOthersOvertakeThemAndAFollowerMissesNone) {
+  const auto store = std::make_shared<MemoryStore>();
+  UnrulyStore far(store);
+  EventReader reader(*store, {});
+  EXPECT_THAT(read(reader), IsEmpty());
+  far.before_next_write([&] {
+    for (int i = 0; i < 100; ++i) must(record_events(*store, std::array{event_of("a", {"pause"})}));
+    EXPECT_EQ(read(reader).size(), 100);
+  });
+  must(record_events(far, std::array{event_of("a", {"pause", "far"})}));
+  EXPECT_EQ(far.requests(), 2);  // A read of the revision, and the write.
+  EXPECT_THAT(read(reader), ElementsAre("far"));
+}
+
 // Its keys then begin with revisions that the follower has passed.
 TEST_F(Events, AFollowerGoesOnAfterEtcdIsRestored) {
   const api::Event old = add("old", "a", 1h);

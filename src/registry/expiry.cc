@@ -7,6 +7,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <set>
 #include <utility>
 
 #include "registry/access.h"
@@ -16,23 +17,17 @@
 namespace caravan {
 namespace {
 
+// A host's word may land after `records` were read.
 Transaction plan_release(const Incarnation& self, const api::Migration& status,
-                         const Snapshot& signatures) {
+                         const Snapshot& records) {
   const std::string& id = status.id();
   const std::string& other = self.host == status.source() ? status.destination() : status.source();
-  Transaction erasure{.conditions = {Condition::absent(KeyRange::only(keys::claim(other, id)))}};
-  for (const auto key : {keys::migration_record, keys::group, keys::leave, keys::outcome,
-                         keys::aborted, keys::arrivals, keys::final_status}) {
-    erasure.writes.push_back(Write::erase(key(id)));
-  }
-  for (const std::string& host : {self.host, other})
-    erasure.writes.push_back(Write::erase(keys::word(id, host)));
-  erasure.writes.push_back(Write::erase(keys::ending(id)));
-  erasure.writes.push_back(Write::erase(keys::kept(id)));
-  erasure.writes.push_back(Write::erase(keys::withdrawn(id)));
+  std::set<std::string> all = {keys::word(id, self.host), keys::word(id, other)};
+  for (const auto& [key, entry] : records.entries) all.insert(key);
   std::vector<Transaction> parts;
-  for (const auto& [key, signature] : signatures.entries)
-    parts.push_back({.writes = {Write::erase(key)}});
+  parts.reserve(all.size());
+  for (const std::string& key : all) parts.push_back({.writes = {Write::erase(key)}});
+  Transaction erasure{.conditions = {Condition::absent(KeyRange::only(keys::claim(other, id)))}};
   erasure.add_parts(std::move(parts));
   return {.conditions = {is_current(self), Condition::absent(KeyRange::only(keys::moving(id)))},
           .writes = {Write::erase(keys::claim(self.host, id))},
@@ -63,11 +58,11 @@ Status Registry::expire_migrations(const Incarnation& self, int64_t ended_before
       const Transaction voiding{{is_current(self)}, {{keys::removals(self.host), ""}}};
       RETURN_IF_ERROR(store_->transact(voiding).status());
     }
-    ASSIGN_OR_RETURN(const Snapshot signatures,
-                     store_->glance({KeyRange::under(keys::revived(status.id())),
-                                     KeyRange::under(keys::reclaimed(status.id())),
-                                     KeyRange::under(keys::retracted(status.id()))}));
-    RETURN_IF_ERROR(store_->transact(plan_release(self, status, signatures)).status());
+    ASSIGN_OR_RETURN(const Snapshot records,
+                     store_->read({KeyRange::under(keys::migration(status.id()))}));
+    // Its source may have left more keys than one write can erase, which must hold up no other.
+    const Status released = store_->transact(plan_release(self, status, records)).status();
+    if (!absl::IsInvalidArgument(released)) RETURN_IF_ERROR(released);
   }
   return ok();
 }

@@ -1,3 +1,4 @@
+#include "registry/listing.h"
 #include "registry/registry_testing.h"
 
 namespace caravan {
@@ -11,7 +12,6 @@ const auto kTimedOut = FailsWith(Code::kUnavailable, "timed out");
 
 class HostsTest : public RegistryFixture {
  protected:
-  void let_latest_lease_end() { must(store_->revoke_lease(unruly_->latest_lease)); }
   bool alive(const std::string& host) { return must(registry_.host(host)).alive; }
 };
 ON_BOTH_STORES(HostsTest);
@@ -67,7 +67,7 @@ TEST_P(HostsTest, AHostThatIsGivenVmsAsItIsRemovedStays) {
   must(registry_.open_migration(b_, move_of(vms, "m1", a_)));
   must(registry_.sign_off(a_));
   const Incarnation seized = must(registry_.seize_host("a"));
-  unruly_->before_next_write([&] { must(registry_.concede(b_, "m1")); });
+  unruly_->before_next_write([&] { must(registry_.commit(b_, move_of(vms, "m1", a_), 0)); });
   EXPECT_THAT(registry_.remove_host(seized), FailsWith(Code::kFailedPrecondition, "VMs"));
 }
 
@@ -75,7 +75,7 @@ TEST_P(HostsTest, ARosterCountsOnlyWhileTheAgentThatWroteItIsAlive) {
   for (const Incarnation& host : {a_, b_, c_}) must(registry_.publish_roster(host, {}));
   must(registry_.sign_off(a_));
   start("b");
-  EXPECT_THAT(must(registry_.rosters()), ElementsAre(testing::Key("c")));
+  EXPECT_THAT(must(find_rosters(*unruly_, {"a", "b", "c"})), ElementsAre(testing::Key("c")));
 }
 
 TEST_P(HostsTest, ACordonIsInTheNameOfTheFirstToOrderIt) {
@@ -100,16 +100,16 @@ TEST_P(HostsTest, ARestartAtTheSameAddressTakesOverAtOnce) {
   EXPECT_EQ(host.record.incarnation(), next.number);
 }
 
-TEST_P(HostsTest, AnotherAddressMustWaitForTheLease) {
+TEST_P(HostsTest, AnotherAddressMustWaitUntilTheLastIsMissed) {
   EXPECT_THAT(registry_.register_host(host_at("c", "192.0.2.2:1")),
               FailsWith(Code::kAlreadyExists, "already has an agent, at 192.0.2.1:7400"));
-  let_latest_lease_end();
+  must(registry_.sign_off(c_));
   must(registry_.register_host(host_at("c", "192.0.2.2:1")));
   EXPECT_THAT(registry_.keep_alive(c_), kReplaced);
 }
 
 TEST_P(HostsTest, AnAgentThatComesBackInTimeKeepsItsName) {
-  let_latest_lease_end();
+  must(registry_.sign_off(c_));
   EXPECT_FALSE(alive("c"));
   unruly_->before_next_write([&] { must(registry_.keep_alive(c_)); });
   EXPECT_THAT(registry_.register_host(host_at("c", "192.0.2.2:1")),
@@ -128,7 +128,7 @@ TEST_P(HostsTest, RivalsNeverShareAnIncarnation) {
 }
 
 TEST_P(HostsTest, StayingAliveTakesOneRequestAlsoAfterALostReply) {
-  let_latest_lease_end();
+  must(registry_.sign_off(c_));
   unruly_->delay_next_write();
   EXPECT_THAT(registry_.keep_alive(c_), kTimedOut);
   unruly_->deliver();

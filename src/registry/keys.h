@@ -4,28 +4,23 @@
 //
 //   hosts/HOST/record         records::Host
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
-//   hosts/HOST/signed         its agent's signature of that record
-//   hosts/HOST/taken          etcd's revision when the name last changed hands, and a signature
-//   hosts/HOST/inherited      the uids of the tombstones that it had when a machine took the name
-//   hosts/HOST/alive          there while the agent renews its lease
+//   hosts/HOST/alive          there while its agent is heard: by which member; see presence.h
 //   hosts/HOST/cordoned       "no", or "by " and who ordered it, with any reason on a second line
 //   hosts/HOST/held           the id of a roll that has it in hand, whose cordon nobody may lift
-//   hosts/HOST/bequests/UID   a signature: its deletion recorded that VM on a silent peer
-//   hosts/HOST/struck/UID     a tombstone: a deleted VM's name and a signature, until it has ended
-//   hosts/HOST/figures        api::Host, as its agent last published it
+//   hosts/HOST/bequests/UID   a VM's epoch there, when the host's deletion recorded it on a peer
+//   hosts/HOST/struck/UID     a tombstone: a deleted VM's name and epoch, until it has ended
+//   hosts/HOST/permits/NAME   while an operator has it revive that VM: the uid and recorded epoch
+//   hosts/HOST/figures        api::Host, from a heartbeat that had news
 //   hosts/HOST/roster         records::Roster, likewise
 //   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
-//   hosts/HOST/lacks/UID      the epoch at which a VM was recorded on HOST, which did not have it
-//   hosts/HOST/lacks/UID.EPOCH  the same, where etcd has forgotten that the VM moved on: its name,
-//                             the host that it went to, and its epoch there
-//   hosts/HOST/lacks/UID.EPOCH.SENDER  the name of a VM that HOST does not have, though such a key
-//                             of SENDER says that it went there
 //   hosts/HOST/probed         rewritten to find out whether etcd takes writes
 //   hosts/HOST/templates/NAME an index of templates/, with the mark of the latest write
 //   hosts/~provisos/edition   has a new value after each new rule, or change of labels under rules
-//   hosts/~provisos/turn/HOST the lease of placing/HOST. No host has that name, so every host can
-//                             read these two, and none can write them
+//   hosts/~provisos/turn/HOST the lease of placing/HOST. No host has that name, so none
+//                             can write these two
+//
+//   keepers/ID                there while that process of a member renews its lease
 //
 //   ports/IP                  records::Ports, shared by the hosts on that address
 //
@@ -33,23 +28,25 @@
 //
 //   vms/NAME                  records::Vm: the VM's own key
 //   vms-on/HOST/NAME          an index of those, with the same value
-//   vms-on/HOST~/UID          the epoch at which a revival took it from HOST, who did, a signature
-//   vms-on/~/UID              the same for any host, since etcd may have forgotten which has it
+//   vms-on/~/UID              an epoch and a name: a revival has passed over every copy up to that
+//   overruled/UID/NAME        a generation: a revival or a deletion has passed over the
+//                             copy of any host that has yet to speak in that
+//   findings/NAME/HOST        records::Finding; see inventory.h
+//   findings-on/HOST/NAME     an index of those, with the same value
 //
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
 //   migrations/ID/leave       there before the source gives leave for the whole group, until that
 //                             is retracted
-//   migrations/ID/retracted/N the source's signature that attempt N at that can never commit
+//   migrations/ID/retracted/N there once attempt N at that can never commit
 //   migrations/ID/outcome     "commit" or "abort", written once
-//   migrations/ID/aborted     the source's signature of an "abort" that it wrote
 //   migrations/ID/arrivals    records::Arrivals, written once after a commit, unless withdrawn
 //   migrations/ID/withdrawn   there once the destination has tried to erase its own list, or the
 //                             source has sealed the list against that
 //   migrations/ID/reclaimed/VM  there once the source has taken back a VM that is on the list, and
 //                             that the destination has refused only over the link
+//   migrations/ID/revived/VM  there once an operator has revived its copy in quarantine
 //   migrations/ID/word/HOST   records::Word, written once after those
-//   migrations/ID/revived/VM  the signature of the host that has revived its copy of that VM
 //   migrations/ID/final       api::Migration, once it is closed
 //   migrations/ID/ending      api::Migration, if a quarantine keeps it open after its end
 //   migrations/ID/kept        the VMs of which the destination still has copies, a line each, if it
@@ -65,13 +62,18 @@
 //
 //   events/REVISION-...       api::Event; see events.h
 //
+//   generation/current        records::Generation; see generation.h
+//   generation/awaited/HOST   there until it has spoken or been given up
+//   generation/awaited/~      there until the generation has wholly begun
+//   generation/heard/HOST/ID  "spoken" or "given up", in that generation
+//   generation/heard/HOST/ID.met  there once it has rejoined, with any incarnation that it brought
+//   generation/roster         has a new value once a host has been heard or deleted
+//   generation/hooks/HOST     the id of a forgotten roll whose hook may run there, or "~" for any
+//
 //   certs/revoked             the authority's list of revoked certificates, in PEM
 //   certs/hosts/HOST          the latest renewal of the host's certificate, in PEM
 //
 //   unused                    never written: erasing it makes a transaction count as a write
-//
-// permissions.h says who may write which. A new family of keys must be added there. signatures.h
-// says which are believed only if they are signed.
 //
 // An index changes in the same transaction as what it indexes. With its last argument left out,
 // each function below gives the prefix of all such keys.
@@ -88,20 +90,19 @@ inline std::string hosts() { return "/caravan/hosts/"; }
 inline std::string host(Name host) { return hosts() + host + "/"; }
 inline std::string host_record(Name name) { return host(name) + "record"; }
 inline std::string incarnation(Name name) { return host(name) + "incarnation"; }
-inline std::string host_signature(Name name) { return host(name) + "signed"; }
-inline std::string taken(Name name) { return host(name) + "taken"; }
 inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string held(Name name) { return host(name) + "held"; }
 inline std::string bequest(Name name, Name uid = "") { return host(name) + "bequests/" + uid; }
 inline std::string tombstone(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
-inline std::string inherited(Name name) { return host(name) + "inherited"; }
-inline std::string lacks(Name name, Name uid = "") { return host(name) + "lacks/" + uid; }
+inline std::string permit(Name name, Name vm) { return host(name) + "permits/" + vm; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string roster(Name name) { return host(name) + "roster"; }
 inline std::string removals(Name name) { return host(name) + "removals"; }
 inline std::string probed(Name name) { return host(name) + "probed"; }
 inline std::string proviso(Name name) { return hosts() + "~provisos/" + name; }
+
+inline std::string keeper(Name id = "") { return "/caravan/keepers/" + id; }
 
 inline std::string ports(Name ip = "") { return "/caravan/ports/" + ip; }
 
@@ -116,7 +117,12 @@ inline std::string template_on(Name holder, Name name = "") {
 inline std::string vm(Name name = "") { return "/caravan/vms/" + name; }
 inline std::string vms_on() { return "/caravan/vms-on/"; }
 inline std::string vm_on(Name host, Name name = "") { return vms_on() + host + "/" + name; }
-inline std::string displaced(Name host, Name uid = "") { return vms_on() + host + "~/" + uid; }
+inline std::string displaced(Name uid = "") { return vms_on() + "~/" + uid; }
+inline std::string overruled(Name uid = "") { return "/caravan/overruled/" + uid; }
+inline std::string findings() { return "/caravan/findings/"; }
+inline std::string finding(Name vm, Name host = "") { return findings() + vm + "/" + host; }
+inline std::string findings_on() { return "/caravan/findings-on/"; }
+inline std::string finding_on(Name host, Name vm = "") { return findings_on() + host + "/" + vm; }
 
 inline std::string migrations() { return "/caravan/migrations/"; }
 inline std::string migration(Name id) { return migrations() + id + "/"; }
@@ -129,12 +135,11 @@ inline std::string retracted(Name id, uint32_t attempt) {
   return retracted(id) + std::to_string(attempt);
 }
 inline std::string outcome(Name id) { return migration(id) + "outcome"; }
-inline std::string aborted(Name id) { return migration(id) + "aborted"; }
 inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
 inline std::string withdrawn(Name id) { return migration(id) + "withdrawn"; }
 inline std::string word(Name id, Name host = "") { return migration(id) + "word/" + host; }
-inline std::string reclaimed(Name id, Name vm = "") { return migration(id) + "reclaimed/" + vm; }
 inline std::string revived(Name id, Name vm = "") { return migration(id) + "revived/" + vm; }
+inline std::string reclaimed(Name id, Name vm = "") { return migration(id) + "reclaimed/" + vm; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
 inline std::string ending(Name id) { return migration(id) + "ending"; }
 inline std::string kept(Name id) { return migration(id) + "kept"; }
@@ -150,6 +155,18 @@ inline std::string placing(Name host) { return "/caravan/placing/" + host; }
 
 inline std::string events() { return "/caravan/events/"; }
 
+inline std::string generation() { return "/caravan/generation/current"; }
+inline std::string awaited(Name host = "") { return "/caravan/generation/awaited/" + host; }
+inline std::string beginning() { return awaited("~"); }
+inline std::string heard() { return "/caravan/generation/heard/"; }
+inline std::string heard(Name host, Name id = "") { return heard() + host + "/" + id; }
+inline std::string heard_edition() { return "/caravan/generation/roster"; }
+inline std::string forgotten_hook(Name host) { return "/caravan/generation/hooks/" + host; }
+// These lie outside of what a viewer can read. The first is a records::Run.
+inline std::string run() { return "/caravan-run"; }
+inline std::string ended_run(Name id = "") { return "/caravan-runs/" + id; }
+inline std::string restored() { return "/caravan-restored"; }  // Once a snapshot ever was.
+
 inline std::string certs() { return "/caravan/certs/"; }
 inline std::string revocations() { return certs() + "revoked"; }
 inline std::string renewal(Name host) { return certs() + "hosts/" + host; }
@@ -157,6 +174,7 @@ inline std::string renewal(Name host) { return certs() + "hosts/" + host; }
 inline std::string unused() { return "/caravan/unused"; }
 
 inline constexpr const char* kBy = "by ";
+inline constexpr const char* kAnyRoll = "~";
 inline constexpr const char* kNo = "no";
 inline constexpr const char* kCommit = "commit";
 inline constexpr const char* kAbort = "abort";

@@ -65,6 +65,7 @@ void MemoryStore::apply(const std::vector<Write>& writes) {
     if (!write.value && (versions.empty() || !versions.back().entry)) continue;
     versions.push_back({next, std::nullopt});
     if (write.value) versions.back().entry = {*write.value, write.lease};
+    log_.emplace(next, write);
     revision_ = next;
   }
 }
@@ -116,6 +117,14 @@ Status MemoryStore::revoke_lease(LeaseId lease) {
   const MutexLock lock(mutex_);
   end_lease(lease);
   return ok();
+}
+
+Result<std::vector<Write>> MemoryStore::changes(Revision after, Revision until) {
+  const MutexLock lock(mutex_);
+  std::vector<Write> writes;
+  for (auto each = log_.upper_bound(after); each != log_.end() && each->first <= until; ++each)
+    writes.push_back(each->second);
+  return writes;
 }
 
 void MemoryStore::advance(Duration elapsed) {

@@ -18,6 +18,7 @@ class MemoryStore final : public Store {
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override;
   Result<bool> renew_lease(LeaseId lease) override;
   Status revoke_lease(LeaseId lease) override;
+  Result<std::vector<Write>> changes(Revision after, Revision until) override;
 
   // Ends the leases that were not renewed in time.
   void advance(Duration elapsed);
@@ -44,6 +45,7 @@ class MemoryStore final : public Store {
 
   Mutex mutex_;
   std::map<std::string, std::vector<Version>> history_ GUARDED_BY(mutex_);  // Oldest first.
+  std::multimap<Revision, Write> log_ GUARDED_BY(mutex_);
   std::map<LeaseId, Lease> leases_ GUARDED_BY(mutex_);
   Revision revision_ GUARDED_BY(mutex_){1};
   int64_t leases_granted_ GUARDED_BY(mutex_) = 0;

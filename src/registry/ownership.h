@@ -15,6 +15,7 @@
 
 #include "proto/records.pb.h"
 #include "registry/account.h"
+#include "registry/entries.h"
 #include "registry/store.h"
 
 namespace caravan {
@@ -30,6 +31,8 @@ class Ownership {
   Revision revision() const { return revision_; }
   // By name, with their true owners and epochs.
   const std::map<std::string, records::Vm>& vms() const { return vms_; }
+  // The one with that name and uid, or null.
+  const records::Vm* find(const records::Vm& vm) const;
 
   // Transfers the moves that involve any of `vms`.
   Status settle(Store& store, std::span<const records::Vm> vms) const;
@@ -46,8 +49,13 @@ class Ownership {
 records::Vm after_move(records::Vm vm, const records::Migration& move);
 // The same VM, on the same host, with no move in between.
 bool same_place(const records::Vm& a, const records::Vm& b);
-// INVALID_ARGUMENT unless these are distinct VMs of `host`, and few enough for one transaction.
-Status check_group(const std::string& host, std::span<const records::Vm> vms);
+// INVALID_ARGUMENT unless these are distinct VMs of `host`, and no more than `most`.
+Status check_group(const std::string& host, std::span<const records::Vm> vms,
+                   size_t most = kMaxGroup);
+
+std::vector<KeyRange> own_keys(std::span<const records::Vm> vms);
+// The value of keys::permit.
+std::string permit_for(uint64_t uid, uint64_t recorded_epoch);
 
 // The writes that give a VM its keys.
 std::vector<Write> writes_for(const records::Vm& vm);
@@ -61,7 +69,8 @@ std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& i
 // The value of keys::group.
 std::string group_digest(const records::Migration& move);
 
-// Updates the own keys of a committed group, all at once. FAILED_PRECONDITION without a commit.
+// Updates the own keys of a committed group. A large one takes several writes, and readers go by
+// the migration's record until the last. FAILED_PRECONDITION without a commit.
 Status transfer(Store& store, const records::Migration& move);
 
 }  // namespace caravan

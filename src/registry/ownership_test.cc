@@ -1,7 +1,9 @@
 #include <latch>
 #include <thread>
 
+#include "base/batches.h"
 #include "base/ids.h"
+#include "base/per_guest.h"
 #include "registry/keys.h"
 #include "registry/registry_testing.h"
 
@@ -200,24 +202,6 @@ TEST_P(OwnershipTest, StrikingLeavesWordOfExactlyTheVmsThatItRemoved) {
   EXPECT_THAT(must(registry_.vms_on("a")), SizeIs(0));
   const std::vector<VmId> deleted = must(registry_.tombstones_of("a"));
   EXPECT_THAT(deleted, SizeIs(many.size() + 1));
-  must(registry_.clear_tombstones("a", deleted));
-  EXPECT_THAT(must(registry_.tombstones_of("a")), SizeIs(0));
-}
-
-TEST_P(OwnershipTest, ReinstatingYieldsToADeletionANamesakeAndALaterEpoch) {
-  std::vector<records::Vm> running = group_on(b_, 3);
-  running[0].set_epoch(2);
-  running[1].set_uid(2);
-  must(registry_.reinstate_vms(b_, running));
-  EXPECT_EQ(place_of("vm0") + place_of("vm1") + place_of("vm2"), "b@2a@0a@0");
-  EXPECT_THAT(must(registry_.vms_on("a")), SizeIs(vms_.size() - 1));
-
-  must(registry_.tombstone_vms({&running[0], 1}));
-  must(registry_.reinstate_vms(b_, running));
-  EXPECT_EQ(place_of("vm0"), "nowhere");
-
-  must(registry_.reinstate_vms(c_, group_on(c_, Registry::kMaxGroup + 1, "many")));
-  EXPECT_THAT(must(registry_.vms_on("c")), SizeIs(Registry::kMaxGroup + 1));
 }
 
 TEST_P(OwnershipTest, OfTwoRevivalsThatSawOneRecordOnlyTheFirstSucceeds) {
@@ -244,20 +228,14 @@ TEST_P(OwnershipTest, ARevivalHeedsTheWordOfALivingOwnerAndOtherwiseSupersedesIt
   copy.set_epoch(on_b.epoch() + 2);
   EXPECT_THAT(registry_.revive_vm(a_, copy, Epoch{on_b.epoch()}, "m1"),
               FailsWith(Code::kFailedPrecondition, "has said that it runs"));
-  EXPECT_THAT(must(registry_.superseded_vms("b", {&on_b, 1})), IsEmpty());
 
   must(registry_.sign_off(b_));
   must(registry_.revive_vm(a_, copy, Epoch{on_b.epoch()}, "m1"));
-  EXPECT_THAT(must(registry_.superseded_vms("b", {&on_b, 1})), SizeIs(1));
-  must(registry_.tombstone_vms({&copy, 1}));
-  must(registry_.reinstate_vms(b_, {&on_b, 1}));
-  EXPECT_EQ(place_of("vm0"), "nowhere");
-  EXPECT_THAT(must(registry_.superseded_vms("b", {&on_b, 1})), SizeIs(1));
+  EXPECT_EQ(must(registry_.vm("vm0")).host(), "a");
 }
 
 TEST_P(OwnershipTest, DoubtIsNotSettledByAnAbortThatHasNoRecord) {
-  EXPECT_THAT(registry_.settle_doubt(a_, "lost", Outcome::kAbort),
-              FailsWith(Code::kDataLoss, "forgotten"));
+  EXPECT_THAT(registry_.abort(a_, "lost"), FailsWith(Code::kDataLoss, "forgotten"));
 }
 
 TEST_P(OwnershipTest, ANamesakeDoesNotMove) {
@@ -313,7 +291,7 @@ TEST_P(OwnershipTest, ARestartedAgentIsNotMisledByStaleReads) {
   EXPECT_EQ(must(registry_.open_migrations_of("a")).at(0).outcome, Outcome::kCommit);
 }
 
-TEST_P(OwnershipTest, TheLargestGroupMovesInFourRoundTrips) {
+TEST_P(OwnershipTest, AThousandVmsMoveInFourRoundTrips) {
   const Incarnation source = start(std::string(kMaxNameBytes, 's'));
   const Incarnation destination = start(std::string(kMaxNameBytes, 'd'));
   const auto vms =
@@ -330,6 +308,38 @@ TEST_P(OwnershipTest, TheLargestGroupMovesInFourRoundTrips) {
   EXPECT_THAT(arrived, SizeIs(vms.size()));
   must(registry_.remove_vms(arrived));
   EXPECT_THAT(must(registry_.vms()), SizeIs(vms_.size()));
+}
+
+TEST_P(OwnershipTest, TheLargestGroupHasOneOwnerThroughoutItsTransferAndCanBeTakenBack) {
+  const Incarnation source = start(std::string(kMaxNameBytes, 's'));
+  const Incarnation destination = start(std::string(kMaxNameBytes, 'd'));
+  auto vms = group_on(source, kMaxMigrating, std::string(kMaxNameBytes - 4, 'v'), UINT64_MAX);
+  std::vector<std::string> names;
+  for (records::Vm& vm : vms) {
+    vm.set_template_name(std::string(kMaxNameBytes, 't'));
+    names.push_back(vm.name());
+  }
+  for (const auto some : batches_of<records::Vm>(vms, kMaxGroup))
+    must(registry_.add_vms(source, some));
+  records::Migration move = move_of(vms, "m1", destination);
+  move.mutable_status()->mutable_vms()->Assign(names.begin(), names.end());
+  commit(source, move, destination);
+
+  unruly_->before_next_write(
+      [&] { unruly_->before_next_write([&] { unruly_->delay_next_write(); }); });
+  EXPECT_FALSE(registry_.transfer_ownership(move).ok());
+  EXPECT_THAT(must(registry_.vms_on(source.host)), SizeIs(0));
+  EXPECT_EQ(must(registry_.vms_on(destination.host)).size(), vms.size());
+
+  EXPECT_THAT(must(registry_.list_arrivals(source, move, {})).gone, SizeIs(0));
+  unruly_->deliver();
+  unruly_->before_next_write(
+      [&] { unruly_->before_next_write([&] { unruly_->delay_next_write(); }); });
+  EXPECT_FALSE(registry_.take_back(source, move, names, names).ok());
+  EXPECT_EQ(must(registry_.take_back(source, move, names, names)).size(), vms.size());
+  unruly_->deliver();
+  EXPECT_EQ(must(registry_.vms_on(source.host)).size(), vms.size());
+  EXPECT_THAT(must(registry_.vms_on(destination.host)), SizeIs(0));
 }
 
 TEST_P(OwnershipTest, ListsTheNewestMigrationsOfAHostOrOfAll) {

@@ -1,8 +1,11 @@
-// Ports: which blocks of an IP address's ports may still be in a client's hands.
+// Ports: which blocks of an IP address's ports may still be in a client's hands. Each host keeps
+// its own holdings in the address's record, and reads the others' by its own machine's clock.
 
 #include "base/file.h"
 #include "base/random.h"
+#include "proto/calls.pb.h"
 #include "registry/access.h"
+#include "registry/host_registry.h"
 #include "registry/keys.h"
 #include "registry/registry.h"
 
@@ -22,12 +25,12 @@ const std::string& this_boot() {
 records::Ports of_others(const records::Ports& all, const Incarnation& self, Duration cooldown) {
   const int64_t now = Clock::now().time_since_epoch() / 1ms;
   records::Ports others;
+  others.set_latest(all.latest());
   for (records::Ports::Holding holding : all.holdings()) {
     if (holding.host() == self.host && holding.boot() != this_boot()) {
-      if (holding.incarnation() == self.number && holding.free_at_unix_ms() == 0) continue;
+      if (holding.incarnation() == self.number && holding.boot().empty()) continue;
       holding.set_boot(this_boot());
       holding.set_free_at_ms(now + cooldown / 1ms);
-      holding.set_free_at_unix_ms(unix_ms() + cooldown / 1ms);
     }
     if (holding.boot() != this_boot() || holding.free_at_ms() > now)
       *others.add_holdings() = std::move(holding);
@@ -42,35 +45,70 @@ PortBlocks blocks_in(const records::Ports& ports) {
   return blocks;
 }
 
+std::string holdings_of(const std::string& host, const records::Ports& all) {
+  records::Ports own;
+  for (const records::Ports::Holding& holding : all.holdings()) {
+    if (holding.host() == host) *own.add_holdings() = holding;
+  }
+  return own.SerializeAsString();
+}
+
+// A damaged record says no more than a missing one, and the next write repairs it.
+records::Ports ports_in(const Snapshot& snapshot, const std::string& ip) {
+  return decode<records::Ports>(snapshot, keys::ports(ip)).value_or(records::Ports());
+}
+
 }  // namespace
 
-Status Registry::hold_ports(const Incarnation& self, const std::string& ip, Duration cooldown,
-                            const PortBlocks::Choice& choose) {
-  const std::string key = keys::ports(ip);
+Status HostRegistry::hold_ports(const std::string& ip, Duration cooldown,
+                                const PortBlocks::Choice& choose) {
+  const Incarnation self{host_, incarnation_};
+  std::optional<std::string> sent;
   return until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot before, read_as(*store_, self, {KeyRange::only(key)}));
-    // A damaged record says no more than a missing one, and this write repairs it.
-    const auto all = decode<records::Ports>(before, key).value_or(records::Ports());
-    records::Ports ports = of_others(all, self, cooldown);
-    ports.set_latest(all.latest());
+    ASSIGN_OR_RETURN(const calls::Answer read,
+                     call([&](calls::Request& r) { r.set_read_ports(ip); }));
+    // A call that was overtaken may have been the second run of one that was not.
+    if (sent == holdings_of(host_, read.ports())) return true;
+    const records::Ports others = of_others(read.ports(), self, cooldown);
+    const PortBlocks chosen = choose(blocks_in(others));
 
-    const PortBlocks chosen = choose(blocks_in(ports));
-    ports.set_latest(chosen.latest);
-    if (!chosen.first_ports.empty()) {
-      records::Ports::Holding& own = *ports.add_holdings();
-      own.set_host(self.host);
-      own.set_incarnation(self.number);
-      own.mutable_first_ports()->Add(chosen.first_ports.begin(), chosen.first_ports.end());
+    calls::Request request;
+    request.mutable_hold_ports()->set_ip(ip);
+    records::Ports& own = *request.mutable_hold_ports()->mutable_own();
+    own.set_latest(chosen.latest);
+    for (const records::Ports::Holding& holding : others.holdings()) {
+      if (holding.host() == host_) *own.add_holdings() = holding;
     }
+    if (!chosen.first_ports.empty()) {
+      records::Ports::Holding& held = *own.add_holdings();
+      held.set_host(host_);
+      held.set_incarnation(self.number);
+      held.mutable_first_ports()->Add(chosen.first_ports.begin(), chosen.first_ports.end());
+    }
+    sent = holdings_of(host_, own);
+    ASSIGN_OR_RETURN(const calls::Answer written, call_once(request, read.revision()));
+    return !written.overtaken();
+  });
+}
 
-    const std::string value = ports.SerializeAsString();
-    const Transaction write{
-        .conditions = {is_current(self),
-                       Condition::not_written_since(KeyRange::only(key), before.revision)},
-        .writes = {{key, value}},
-        .reads = {{KeyRange::only(key)}}};
-    ASSIGN_OR_RETURN(const auto after, store_->transact(write));
-    return after.has(key, value);
+Result<records::Ports> Registry::ports(const std::string& ip) {
+  ASSIGN_OR_RETURN(const Snapshot found, store_->read({KeyRange::only(keys::ports(ip))}));
+  return ports_in(found, ip);
+}
+
+Status Registry::hold_ports(const Incarnation& self, const std::string& ip,
+                            const records::Ports& own) {
+  const KeyRange key = KeyRange::only(keys::ports(ip));
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot before, read_as(*store_, self, {key}));
+    const records::Ports all = ports_in(before, ip);
+    records::Ports ports = own;
+    for (const records::Ports::Holding& holding : all.holdings()) {
+      if (holding.host() != self.host) *ports.add_holdings() = holding;
+    }
+    return try_write(*store_, {.conditions = {is_current(self),
+                                              Condition::not_written_since(key, before.revision)},
+                               .writes = {{key.begin, ports.SerializeAsString()}}});
   });
 }
 

@@ -1,28 +1,23 @@
+#include "registry/calls_testing.h"
 #include "registry/keys.h"
-#include "registry/registry_testing.h"
 
 namespace caravan {
 namespace {
 
-class PortCooldown : public testing::Test {
+class PortCooldown : public CallsFixture {
  protected:
   static constexpr int kBlock = 16384;
   static constexpr const char* kIp = "192.0.2.1";
 
   // An agent of host a has held the block, and its successor has started the cooldown.
   void SetUp() override {
-    must(registry_.hold_ports(start("a"), kIp, 0s, [](auto&) { return PortBlocks{{kBlock}}; }));
-    successor_ = start("a");
-    ASSERT_TRUE(taken_for(successor_));
+    must(a_.hold_ports(kIp, 0s, [](auto&) { return PortBlocks{{kBlock}}; }));
+    ASSERT_TRUE(taken_for(start("a")));
   }
 
-  Incarnation start(const std::string& host) {
-    return must(
-        registry_.register_host(host_at(host, host == "a" ? "192.0.2.1:7400" : "192.0.2.1:7401")));
-  }
-  bool taken_for(const Incarnation& self) {
+  static bool taken_for(HostRegistry& agent) {
     bool taken = false;
-    must(registry_.hold_ports(self, kIp, 1h, [&](const PortBlocks& others) {
+    must(agent.hold_ports(kIp, 1h, [&](const PortBlocks& others) {
       taken = others.first_ports.contains(kBlock);
       return PortBlocks{};
     }));
@@ -36,19 +31,14 @@ class PortCooldown : public testing::Test {
     change(*ports.mutable_holdings(0));
     must(store_->transact({.writes = {{key, ports.SerializeAsString()}}}));
   }
-
-  std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>();
-  Registry registry_{store_};
-  Incarnation successor_;
 };
 
-TEST_F(PortCooldown, IsNotCutShortByAWallClockThatWasBehind) {
-  edit([](auto& holding) { holding.set_free_at_unix_ms(unix_ms() - 1h / 1ms); });
-  EXPECT_TRUE(taken_for(successor_));
+TEST_F(PortCooldown, HoldsForEveryAgentOnTheMachine) {
+  EXPECT_TRUE(taken_for(agents_.back()));
   EXPECT_TRUE(taken_for(start("b")));
 }
 
-TEST_F(PortCooldown, EndsByTheMonotonicClockWhateverTheWallClockSays) {
+TEST_F(PortCooldown, EndsByTheMonotonicClock) {
   edit([](auto& holding) { holding.set_free_at_ms(holding.free_at_ms() - 1h / 1ms); });
   EXPECT_FALSE(taken_for(start("a")));
 }

@@ -36,7 +36,7 @@ class UnrulyStore final : public Store {
 
   Result<Reply> transact(const Transaction& transaction) override {
     ++requests_;
-    if (!has_writes(transaction)) return read_only(transaction);
+    if (!transaction.has_writes()) return read_only(transaction);
     if (rival_) std::exchange(rival_, nullptr)();
     if (std::exchange(delay_, false)) {
       delayed_ = transaction;
@@ -46,24 +46,22 @@ class UnrulyStore final : public Store {
     RETURN_IF_ERROR(store_->transact(transaction).status());
     return store_->transact(transaction);
   }
-  Result<LeaseId> grant_lease(std::chrono::seconds) override {
+  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
     ++requests_;
-    return latest_lease = must(store_->grant_lease(1h));  // Tests end leases by revoking them.
+    return store_->grant_lease(ttl);
   }
   Result<bool> renew_lease(LeaseId lease) override {
     ++requests_;
     return store_->renew_lease(lease);
   }
   Status revoke_lease(LeaseId lease) override { return store_->revoke_lease(lease); }
-
-  bool repeats = false;  // Each write runs twice and the second reply counts, as in a failover.
-  LeaseId latest_lease = LeaseId::kNone;
-
- private:
-  static bool has_writes(const Transaction& transaction) {
-    return !transaction.writes.empty() || std::ranges::any_of(transaction.parts, has_writes);
+  Result<std::vector<Write>> changes(Revision after, Revision until) override {
+    return store_->changes(after, until);
   }
 
+  bool repeats = false;  // Each write runs twice and the second reply counts, as in a failover.
+
+ private:
   Result<Reply> read_only(Transaction transaction) {
     if (transaction.ordered || stale_ == Revision::kNone) return store_->transact(transaction);
     for (Read& read : transaction.reads) {

@@ -1,13 +1,18 @@
 #include "registry/store.h"
 
+#include <algorithm>
+
+#include "registry/catalogue.h"
+
 namespace caravan {
 namespace {
 
 constexpr size_t kBundle = 32;
+constexpr size_t kMostRanges = 2000;  // In one transaction.
 
-Transaction page_of(const std::vector<KeyRange>& ranges, Revision revision) {
+Transaction page_of(const std::vector<KeyRange>& ranges, Revision revision, size_t keys) {
   Transaction page;
-  for (const KeyRange& range : ranges) page.reads.push_back({range, Store::kPageKeys, revision});
+  for (const KeyRange& range : ranges) page.reads.push_back({range, keys, revision});
   if (page.reads.size() <= kBundle) return page;
 
   std::vector<Transaction> parts;
@@ -40,30 +45,44 @@ void Transaction::add_parts(std::vector<Transaction> many) {
   }
 }
 
+bool Transaction::has_writes() const {
+  return !writes.empty() || std::ranges::any_of(parts, &Transaction::has_writes);
+}
+
+Result<std::vector<Write>> Store::changes(Revision, Revision) {
+  return error(Code::kOutOfRange, "those changes are not known");
+}
+
+Result<store::Page> Store::list(const store::Query& query) { return Catalogue(*this).list(query); }
+
 Result<Snapshot> Store::read(const std::vector<KeyRange>& ranges) {
   return read_pages(ranges, Revision::kNone, true);
 }
 
-Result<Snapshot> Store::read_at(Revision revision, const std::vector<KeyRange>& ranges) {
-  return read_pages(ranges, revision, false);
+Result<Snapshot> Store::read_at(Revision revision, const std::vector<KeyRange>& ranges,
+                                size_t page_keys) {
+  return read_pages(ranges, revision, false, page_keys);
 }
 
 Result<Snapshot> Store::glance(const std::vector<KeyRange>& ranges) {
   return read_pages(ranges, Revision::kNone, false);
 }
 
-Result<Snapshot> Store::read_pages(std::vector<KeyRange> ranges, Revision revision, bool ordered) {
+Result<Snapshot> Store::read_pages(std::vector<KeyRange> ranges, Revision revision, bool ordered,
+                                   size_t page_keys) {
   Snapshot whole{revision};
   while (!ranges.empty()) {
-    Transaction request = page_of(ranges, whole.revision);
+    const std::vector some(ranges.end() - std::min(ranges.size(), kMostRanges), ranges.end());
+    ranges.resize(ranges.size() - some.size());
+    Transaction request = page_of(some, whole.revision, page_keys);
     request.ordered = std::exchange(ordered, false);  // The first page fixes the revision.
     ASSIGN_OR_RETURN(Reply page, transact(request));
     if (whole.revision == Revision::kNone) whole.revision = page.revision;
 
-    for (KeyRange& range : std::exchange(ranges, {})) {
+    for (const KeyRange& range : some) {
       const auto found = page.within(range);
-      if (std::ranges::distance(found) < static_cast<ptrdiff_t>(kPageKeys)) continue;
-      ranges.push_back({std::prev(found.end())->first + '\0', std::move(range.end)});
+      if (std::ranges::distance(found) < static_cast<ptrdiff_t>(page_keys)) continue;
+      ranges.push_back({std::prev(found.end())->first + '\0', range.end});
     }
     whole.entries.merge(page.entries);
   }

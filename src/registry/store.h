@@ -14,6 +14,10 @@
 #include "base/status.h"
 
 namespace caravan {
+namespace store {
+class Page;
+class Query;
+}  // namespace store
 
 // Counts the transactions that have changed a store.
 enum class Revision : int64_t { kNone };
@@ -26,6 +30,11 @@ struct KeyRange {
     return {first, last + '\0'};
   }
   static KeyRange under(const std::string& prefix) { return {prefix, prefix + '\xff'}; }
+
+  // To etcd an end of "\0" means no end, so a range that runs backwards is never covered.
+  bool covers(const KeyRange& other) const {
+    return begin <= other.begin && other.begin <= other.end && other.end <= end;
+  }
 
   std::string begin;
   std::string end;
@@ -90,6 +99,7 @@ struct Transaction {
 
   // Nests small parts so that 2,000 fit, beside up to 90 conditions.
   void add_parts(std::vector<Transaction> many);
+  bool has_writes() const;  // In any part.
 
   std::vector<Condition> conditions;
   std::vector<Write> writes;       // Only if the conditions hold.
@@ -121,15 +131,23 @@ class Store {
   virtual Result<bool> renew_lease(LeaseId lease) = 0;
   virtual Status revoke_lease(LeaseId lease) = 0;
 
+  // What the revisions after one, and up to another, have written, in order. OUT_OF_RANGE if the
+  // store cannot tell, as after a compaction or from afar.
+  virtual Result<std::vector<Write>> changes(Revision after, Revision until);
+  // See listing.h. A member answers from memory. Without one, each page reads the whole fleet.
+  virtual Result<store::Page> list(const store::Query& query);
+
   // Each of these reads whole ranges, a page at a time, at one revision. Only `glance` can be
   // stale.
   static constexpr size_t kPageKeys = 2000;
   Result<Snapshot> read(const std::vector<KeyRange>& ranges);
-  Result<Snapshot> read_at(Revision revision, const std::vector<KeyRange>& ranges);
+  Result<Snapshot> read_at(Revision revision, const std::vector<KeyRange>& ranges,
+                           size_t page_keys = kPageKeys);
   Result<Snapshot> glance(const std::vector<KeyRange>& ranges);
 
  private:
-  Result<Snapshot> read_pages(std::vector<KeyRange> ranges, Revision revision, bool ordered);
+  Result<Snapshot> read_pages(std::vector<KeyRange> ranges, Revision revision, bool ordered,
+                              size_t page_keys = kPageKeys);
 };
 
 }  // namespace caravan

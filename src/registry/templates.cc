@@ -1,63 +1,185 @@
-// Template names. Each holder has a key of its own, so a name is free again with the last of them.
+// Templates. A name's tag says which bytes it means, and each holder has a key that lists its
+// copies. A name is free while no holder has a tagged copy.
+
+#include <fmt/format.h>
 
 #include "base/ids.h"
-#include "base/number.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/registry.h"
+#include "registry/template_tag.h"
 
 namespace caravan {
 namespace {
 
-// The keys of the name's first holders, or with 0 of all, without those that are damaged.
-Result<Snapshot> read_holders(Store& store, const std::string& name, size_t most) {
+// One name at one revision.
+struct Name {
+  bool tags(const records::Template& copy) const { return is_tagged(tag, generation, copy); }
+  // A host that has a tagged copy. It is empty if the name is free.
+  std::string holder() const {
+    for (const auto& [host, holding] : holdings) {
+      if (std::ranges::any_of(holding.copies(), [&](auto& copy) { return tags(copy); }))
+        return host;
+    }
+    return "";
+  }
+  bool conflicted() const { return tag.meanings_size() > 1 && !holder().empty(); }
+  records::Holding holding_of(const std::string& host) const {
+    records::Holding holding = holdings.contains(host) ? holdings.at(host) : records::Holding();
+    holding.set_name(name);
+    return holding;
+  }
+  // With each copy marked as the tag has it.
+  records::Holding judged(records::Holding holding) const {
+    for (records::Template& copy : *holding.mutable_copies()) copy.set_untagged(!tags(copy));
+    return holding;
+  }
+
+  std::string name;
+  Snapshot stored;
+  GenerationId generation;
+  bool recovering;
+  records::TemplateTag tag;
+  std::map<std::string, records::Holding> holdings;  // By host, without those that are damaged.
+};
+
+Name name_in(const Snapshot& found, const std::string& name, const std::string& host) {
+  const Hearing hearing = Hearing::in(found, host);
+  Name read{name, found, hearing.generation, hearing.recovering};
+  const std::string holders = keys::template_holder(name);
+  for (const auto& [key, entry] : found.within(KeyRange::under(holders))) {
+    Result<records::Holding> holding = decode<records::Holding>(found, key);
+    if (holding.ok()) read.holdings[key.substr(holders.size())] = upgraded(*std::move(holding));
+  }
+  if (const auto tag = decode<records::TemplateTag>(found, keys::template_tag(name)); tag.ok()) {
+    read.tag = *tag;
+  } else {  // Release 0.1.0 stored none.
+    for (const auto& [holder, holding] : read.holdings)
+      read.tag = hear_report(read.tag, GenerationId::kNone, holding);
+  }
+  return read;
+}
+
+// Thousands of hosts may hold a name, and one is enough to show that it is not free. But etcd 3.4
+// walks them all to give one, so a report makes do with the tag, if there is one.
+enum class Holders { kNone, kEnough, kAll };
+
+// It fails if `self` is given, and has been replaced.
+Result<Name> read_name(Store& store, const std::string& name, Holders holders,
+                       const Incarnation* self = nullptr) {
+  const std::string host = self != nullptr ? self->host : "";
   const KeyRange all = KeyRange::under(keys::template_holder(name));
+  std::vector<Read> reads = Hearing::reads(host);
+  for (const std::string& key :
+       {keys::template_tag(name), keys::template_holder(name, host), keys::incarnation(host)})
+    reads.push_back({KeyRange::only(key)});
+  if (holders != Holders::kNone) reads.push_back({all, 1});
   ASSIGN_OR_RETURN(Snapshot found,
-                   Result<Snapshot>(store.transact({.reads = {{all, most}}, .ordered = true})));
-  const auto is_damaged = [&](const auto& entry) {
-    return !decode<records::Template>(found, entry.first).ok();
+                   Result<Snapshot>(store.transact({.reads = reads, .ordered = true})));
+  if (self != nullptr) RETURN_IF_ERROR(check_current(*self, found));
+  Name read = name_in(found, name, host);
+  if (holders == Holders::kNone) {
+    const bool has_tag = decode<records::TemplateTag>(found, keys::template_tag(name)).ok();
+    return has_tag ? read : read_name(store, name, Holders::kEnough, self);
+  }
+  if (found.within(all).empty() || (holders == Holders::kEnough && !read.holder().empty()))
+    return read;
+  ASSIGN_OR_RETURN(Snapshot rest, store.read_at(found.revision, {all}));
+  found.entries.merge(rest.entries);
+  return name_in(found, name, host);
+}
+
+// Gives the host these copies, unless its record has changed since `read`.
+Transaction recording(const Incarnation& self, const Name& read, const records::Holding& holding) {
+  const std::string record = keys::template_holder(read.name, self.host);
+  const std::string index = keys::template_on(self.host, read.name);
+  const std::string removals = keys::removals(self.host);
+  const auto unwritten = [&](const std::string& key) {
+    return Condition::not_written_since(KeyRange::only(key), read.stored.revision);
   };
-  if (std::ranges::none_of(found.entries, is_damaged)) return found;
-  ASSIGN_OR_RETURN(found, store.read({all}));
-  std::erase_if(found.entries, is_damaged);
-  return found;
-}
-
-// What must stay true for the name to mean `record`.
-Result<Condition> claim_on_name(Store& store, const records::Template& record) {
-  const std::string holders = keys::template_holder(record.name());
-  ASSIGN_OR_RETURN(const Snapshot found, read_holders(store, record.name(), 1));
-  if (found.entries.empty())
-    return Condition::not_written_since(KeyRange::under(holders), found.revision);
-
-  const auto& [key, entry] = *found.entries.begin();
-  ASSIGN_OR_RETURN(const auto held, decode<records::Template>(found, key));
-  if (held.digest() != record.digest() || held.pages() != record.pages()) {
-    return error(Code::kAlreadyExists,
-                 "template '{}' already stands for other bytes on host '{}' ({} pages with digest "
-                 "{}, not {} with {}); choose another name",
-                 record.name(), key.substr(holders.size()), held.pages(), held.digest(),
-                 record.pages(), record.digest());
+  if (holding.copies().empty()) {
+    return {.conditions = {is_current(self), unwritten(record)},
+            .writes = {Write::erase(record), Write::erase(index), {removals, ""}}};
   }
-  return Condition::equals(key, entry.value);
+  const Condition unchanged = read.stored.has(record)
+                                  ? Condition::equals(record, read.stored.value_of(record))
+                                  : unwritten(record);
+  return {.conditions = {is_current(self), unchanged, unwritten(removals)},
+          .writes = {{record, holding.SerializeAsString()}, {index, ""}}};
 }
 
-// What must stay true for a live host other than `host` to have the template. One that is down may
+// The same, with the tag that `read` has by now.
+Transaction recording_with_tag(const Incarnation& self, const Name& read,
+                               const records::Holding& holding) {
+  Transaction write = recording(self, read, holding);
+  const std::string key = keys::template_tag(read.name);
+  write.conditions.push_back(
+      Condition::not_written_since(KeyRange::only(key), read.stored.revision));
+  if (std::string tag = read.tag.SerializeAsString(); tag != read.stored.value_of(key))
+    write.writes.push_back({key, std::move(tag)});
+  return write;
+}
+
+records::Holding without(records::Holding holding, const records::Template& copy) {
+  auto& copies = *holding.mutable_copies();
+  const auto is_it = [&](const records::Template& each) { return each.digest() == copy.digest(); };
+  copies.erase(std::remove_if(copies.begin(), copies.end(), is_it), copies.end());
+  return holding;
+}
+
+Status conflict(const Name& read) {
+  std::vector<std::string> digests;
+  for (const records::Template& meaning : read.tag.meanings())
+    digests.push_back(fmt::format("{:.12}", meaning.digest()));
+  return error(Code::kFailedPrecondition,
+               "template '{0}' is conflicted, since hosts have had different bytes under that name "
+               "({1}); see `caravan template list`, and choose with `caravan template pick {0} "
+               "DIGEST`",
+               read.name, fmt::join(digests, ", "));
+}
+
+Status check_means(const Name& read, const records::Template& record) {
+  if (read.conflicted()) return conflict(read);
+  const records::Template& meant = read.tag.meanings(0);
+  if (same_bytes(meant, record)) return ok();
+  return error(Code::kAlreadyExists,
+               "template '{}' already stands for other bytes on host '{}' ({} pages with digest "
+               "{}, not {} with {}); choose another name",
+               read.name, read.holder(), meant.pages(), meant.digest(), record.pages(),
+               record.digest());
+}
+
+// Whether the name has a meaning that a host or an operator has given it in this generation.
+bool is_confirmed(const Name& read) {
+  return GenerationId{read.tag.generation()} == read.generation && !read.holder().empty();
+}
+
+// A recovery that has ended since `read` may have changed the answer.
+Status wait_for_recovery(Store& store, const Name& read) {
+  RETURN_IF_ERROR(check_nobody_awaited(
+      store, fmt::format("tell what the template name '{}' means", read.name)));
+  return error(Code::kUnavailable, "the registry's recovery has only just ended; try again");
+}
+
+// What must stay true for a live host other than `host` to have those bytes. One that is down may
 // never return.
-Result<std::vector<Condition>> copy_elsewhere(Store& store, const records::Template& record,
-                                              const std::string& host,
-                                              const Registry::Vouches& vouches) {
-  const std::string holders = keys::template_holder(record.name());
-  ASSIGN_OR_RETURN(const Snapshot found, read_holders(store, record.name(), 0));
-  for (const auto& [key, entry] : found.entries) {
-    ASSIGN_OR_RETURN(const auto held, decode<records::Template>(found, key));
-    const std::string other = key.substr(holders.size());
-    if (other == host || held.digest() != record.digest()) continue;
+Result<std::vector<Condition>> copy_elsewhere(Store& store, const Name& read,
+                                              const records::Template& record,
+                                              const std::string& host, const Vouches& vouches) {
+  const auto is_it = [&](const records::Template& copy) { return same_bytes(copy, record); };
+  for (const auto& [other, holding] : read.holdings) {
+    if (other == host || std::ranges::none_of(holding.copies(), is_it)) continue;
     ASSIGN_OR_RETURN(const Snapshot life, store.read({KeyRange::only(keys::alive(other))}));
-    if (life.has(keys::alive(other)) && vouches(other, record))
-      return std::vector{Condition::equals(key, entry.value),
-                         Condition::equals(keys::alive(other), "")};
+    if (life.has(keys::alive(other)) && vouches(other, record)) {
+      const std::string key = keys::template_holder(read.name, other);
+      return std::vector{Condition::equals(key, read.stored.value_of(key)),
+                         Condition::equals(keys::alive(other), life.value_of(keys::alive(other)))};
+    }
   }
+  RETURN_IF_ERROR(check_nobody_awaited(
+      store,
+      fmt::format("tell whether host {} has the last copy of template '{}'", host, read.name),
+      host));
   return error(
       Code::kFailedPrecondition,
       "host {0} has the fleet's last copy of template '{1}', not counting hosts that are "
@@ -66,71 +188,105 @@ Result<std::vector<Condition>> copy_elsewhere(Store& store, const records::Templ
       host, record.name());
 }
 
-Transaction dropping(const Incarnation& self, const std::string& name, Revision seen) {
-  const std::string holder = keys::template_holder(name, self.host);
-  return {
-      .conditions = {is_current(self), Condition::not_written_since(KeyRange::only(holder), seen)},
-      .writes = {Write::erase(holder),
-                 Write::erase(keys::template_on(self.host, name)),
-                 {keys::removals(self.host), ""}}};
-}
-
 }  // namespace
 
-Status Registry::hold_template(const Incarnation& self, const records::Template& record,
-                               uint64_t mark) {
+Status Registry::hold_template(const Incarnation& self, const records::Template& record) {
   RETURN_IF_ERROR(check_name("template", record.name()));
-  return add_as(*store_, self, {}, [&](const Snapshot&) -> Result<Transaction> {
-    ASSIGN_OR_RETURN(Condition claim, claim_on_name(*store_, record));
-    return Transaction{
-        .conditions = {std::move(claim)},
-        .writes = {
-            {keys::template_holder(record.name(), self.host), record.SerializeAsString()},
-            {keys::template_on(self.host, record.name()), mark != 0 ? std::to_string(mark) : ""}}};
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(Name read, read_name(*store_, record.name(), Holders::kEnough, &self));
+    if (read.recovering && !is_confirmed(read)) return wait_for_recovery(*store_, read);
+    const bool free = read.holder().empty();
+    if (!free) RETURN_IF_ERROR(check_means(read, record));
+    records::Holding holding = read.judged(without(read.holding_of(self.host), record));
+    (*holding.add_copies() = record).clear_untagged();
+    RETURN_IF_ERROR(validate(holding, keys::template_holder(read.name, self.host)));
+    read.tag = free ? decide_tag(read.tag, read.generation, record)
+                    : hear_report(read.tag, read.generation, holding);
+    Transaction write = recording_with_tag(self, read, holding);
+    const KeyRange holders = KeyRange::under(keys::template_holder(read.name));
+    if (free)
+      write.conditions.push_back(Condition::not_written_since(holders, read.stored.revision));
+    return try_write(*store_, write);
   });
 }
 
-Result<uint64_t> Registry::template_mark(const std::string& host, const std::string& name) {
-  const std::string key = keys::template_on(host, name);
-  ASSIGN_OR_RETURN(const Snapshot found, store_->read({KeyRange::only(key)}));
-  return parse_number<uint64_t>(found.value_of(key)).value_or(0);
+Result<TemplateVerdict> Registry::report_template(const Incarnation& self,
+                                                  const records::Holding& report) {
+  TemplateVerdict verdict;
+  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(Name read, read_name(*store_, report.name(), Holders::kNone, &self));
+    read.tag = hear_report(read.tag, read.generation, upgraded(report));
+    verdict = {read.judged(upgraded(report)), read.tag.meanings_size() > 1};
+    return try_write(*store_, recording_with_tag(self, read, verdict.holding));
+  }));
+  return verdict;
+}
+
+Result<records::Template> Registry::pick_template(const std::string& name,
+                                                  const std::string& digest) {
+  records::Template picked;
+  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Name read, read_name(*store_, name, Holders::kAll));
+    std::vector<records::Template> copies;
+    for (const auto& [host, holding] : read.holdings)
+      copies.insert(copies.end(), holding.copies().begin(), holding.copies().end());
+    const auto matches = [&](auto& copy) { return copy.digest().starts_with(digest); };
+    const auto first = std::ranges::find_if(copies, matches);
+    if (first == copies.end()) {
+      return error(Code::kNotFound,
+                   "no host has a template '{}' whose digest begins with {}; see `caravan template "
+                   "list`",
+                   name, digest);
+    }
+    picked = *first;
+    for (const records::Template& copy : copies) {
+      if (matches(copy) && copy.digest() != picked.digest())
+        return invalid("several digests of template '{}' begin with {}; give more", name, digest);
+    }
+    const std::string key = keys::template_tag(name);
+    const records::TemplateTag tag = decide_tag(read.tag, read.generation, picked, copies);
+    return try_write(
+        *store_,
+        {.conditions = {Condition::not_written_since(KeyRange::only(key), read.stored.revision)},
+         .writes = {{key, tag.SerializeAsString()}}});
+  }));
+  picked.clear_untagged();
+  return picked;
 }
 
 Status Registry::drop_template(const Incarnation& self, const std::string& name) {
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot snapshot, read_as(*store_, self, {}));
-    return try_write(*store_, dropping(self, name, snapshot.revision));
+    return try_write(*store_, recording(self, {name, snapshot}, {}));
   });
 }
 
 Status Registry::drop_template_unless_last(const Incarnation& self, const records::Template& record,
                                            const Vouches& vouches) {
   return until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot snapshot, read_as(*store_, self, {}));
-    Transaction drop = dropping(self, record.name(), snapshot.revision);
-    ASSIGN_OR_RETURN(const auto other, copy_elsewhere(*store_, record, self.host, vouches));
+    ASSIGN_OR_RETURN(const Name read, read_name(*store_, record.name(), Holders::kAll, &self));
+    Transaction drop = recording(self, read, without(read.holding_of(self.host), record));
+    ASSIGN_OR_RETURN(const auto other, copy_elsewhere(*store_, read, record, self.host, vouches));
     drop.conditions.insert(drop.conditions.end(), other.begin(), other.end());
     return try_write(*store_, drop);
   });
 }
 
-Result<records::Template> Registry::find_template(const std::string& name) {
-  ASSIGN_OR_RETURN(const Snapshot found, read_holders(*store_, name, 1));
-  if (found.entries.empty()) {
+Result<records::Template> Registry::find_template(const std::string& name, TemplateUse use) {
+  ASSIGN_OR_RETURN(const Name read, read_name(*store_, name, Holders::kEnough));
+  const bool will_do = is_confirmed(read) && (use == TemplateUse::kCopy || read.tag.decided());
+  if (read.recovering && !will_do) return wait_for_recovery(*store_, read);
+  if (read.holder().empty())
     return error(Code::kNotFound, "no template is named '{}'; see `caravan template list`", name);
-  }
-  return decode<records::Template>(found, found.entries.begin()->first);
+  if (read.conflicted()) return conflict(read);
+  return read.tag.meanings(0);
 }
 
-Result<std::map<std::string, records::Template>> Registry::template_records(
-    const std::string& name) {
-  ASSIGN_OR_RETURN(const Snapshot found, read_holders(*store_, name, 0));
-  std::map<std::string, records::Template> all;
-  for (const auto& [key, entry] : found.entries) {
-    ASSIGN_OR_RETURN(all[key.substr(keys::template_holder(name).size())],
-                     decode<records::Template>(found, key));
-  }
-  return all;
+Result<TemplateCopies> Registry::copies_of_template(const std::string& name) {
+  ASSIGN_OR_RETURN(const Name read, read_name(*store_, name, Holders::kAll));
+  TemplateCopies copies{.conflicted = read.conflicted()};
+  for (const auto& [host, holding] : read.holdings) copies.by_host[host] = read.judged(holding);
+  return copies;
 }
 
 Result<std::vector<std::string>> Registry::template_names() {
@@ -138,13 +294,14 @@ Result<std::vector<std::string>> Registry::template_names() {
   return names_under(all, keys::templates());
 }
 
-Result<std::vector<HostEntry>> Registry::holders_of(const std::string& name) {
-  ASSIGN_OR_RETURN(const Snapshot found, read_holders(*store_, name, 0));
-  ASSIGN_OR_RETURN(std::vector<HostEntry> holders, hosts());
-  std::erase_if(holders, [&](const HostEntry& host) {
-    return !host.alive || !found.has(keys::template_holder(name, host.record.name()));
+Result<std::vector<std::string>> Registry::conflicted_templates() {
+  ASSIGN_OR_RETURN(const Snapshot tags, store_->read({KeyRange::under(keys::template_tag())}));
+  std::vector<std::string> names = names_under(tags, keys::template_tag());
+  std::erase_if(names, [&](const std::string& name) {
+    const auto tag = decode<records::TemplateTag>(tags, keys::template_tag(name));
+    return !tag.ok() || tag->meanings_size() == 1;
   });
-  return holders;
+  return names;
 }
 
 Result<std::vector<std::string>> Registry::templates_held_by(const std::string& host) {

@@ -7,9 +7,11 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/per_guest.h"
 #include "base/socket.h"
 #include "registry/keys.h"
 #include "registry/ownership.h"
+#include "registry/template_tag.h"
 
 namespace caravan {
 namespace {
@@ -81,6 +83,7 @@ Status check_place(bool belongs, const std::string& name) {
 Status check_vm(const records::Vm& vm) {
   RETURN_IF_ERROR(check_name("VM", vm.name()));
   RETURN_IF_ERROR(check_name("host", vm.host()));
+  if (!vm.template_name().empty()) RETURN_IF_ERROR(check_name("template", vm.template_name()));
   return check_pages(vm.pages());
 }
 
@@ -145,15 +148,49 @@ Status validate(const records::Template& record, const std::string& key) {
   RETURN_IF_ERROR(check_name("template", record.name()));
   RETURN_IF_ERROR(check_pages(record.pages()));
   if (record.pages() == 0) return invalid("a template has at least one page");
+  if (record.digest().size() > 64) return invalid("a template's digest has at most 64 digits");
   const std::string holders = keys::template_holder(record.name());
   RETURN_IF_ERROR(check_place(key.starts_with(holders), record.name()));
   return check_name("host", key.substr(holders.size()));
+}
+
+Status validate(const records::Holding& holding, const std::string& key) {
+  const records::Holding whole = upgraded(holding);
+  if (whole.copies().empty()) return invalid("it lists no copy");
+  for (const records::Template& copy : whole.copies()) RETURN_IF_ERROR(validate(copy, key));
+  return check_place(key.starts_with(keys::template_holder(holding.name())), holding.name());
+}
+
+Status validate(const records::TemplateTag& tag, const std::string& key) {
+  if (tag.meanings().empty()) return invalid("it has no meaning");
+  for (const records::Template& meaning : tag.meanings()) {
+    RETURN_IF_ERROR(check_place(key == keys::template_tag(meaning.name()), meaning.name()));
+    RETURN_IF_ERROR(validate(meaning, keys::template_holder(meaning.name(), "any")));
+  }
+  return ok();
+}
+
+records::Holding upgraded(records::Holding holding) {
+  if (holding.copies().empty() && holding.only_pages() != 0) {
+    records::Template& copy = *holding.add_copies();
+    copy.set_name(holding.name());
+    copy.set_digest(holding.only_digest());
+    copy.set_pages(holding.only_pages());
+  }
+  holding.clear_only_digest();
+  holding.clear_only_pages();
+  return holding;
 }
 
 Status validate(const records::Vm& vm, const std::string& key) {
   RETURN_IF_ERROR(check_vm(vm));
   return check_place(key == keys::vm(vm.name()) || key == keys::vm_on(vm.host(), vm.name()),
                      vm.name());
+}
+
+Status validate(const records::Finding& finding, const std::string& /*key*/) {
+  if (finding.has_record()) RETURN_IF_ERROR(check_vm(finding.record()));
+  return finding.has_copy() ? check_vm(finding.copy()) : ok();
 }
 
 Status validate(const records::Arrivals& arrivals, const std::string& /*key*/) {
@@ -170,7 +207,7 @@ Status validate(const records::Migration& move, const std::string& key) {
   RETURN_IF_ERROR(check_name("host", move.status().destination()));
   const std::vector<records::Vm> vms(move.vms().begin(), move.vms().end());
   for (const records::Vm& vm : vms) RETURN_IF_ERROR(check_vm(vm));
-  return check_group(move.status().source(), vms);
+  return check_group(move.status().source(), vms, kMaxMigrating);
 }
 
 Status validate(const api::Migration& status, const std::string& key) {
@@ -181,6 +218,11 @@ Status validate(const api::Migration& status, const std::string& key) {
   RETURN_IF_ERROR(check_names("VM", status.vms()));
   RETURN_IF_ERROR(check_names("VM", status.committed_vms()));
   return check_place(key.starts_with(keys::migration(status.id())), status.id());
+}
+
+Status validate(const api::Event& event, const std::string& /*key*/) {
+  for (const std::string& host : event.hosts()) RETURN_IF_ERROR(check_name("host", host));
+  return event.migration().empty() ? ok() : check_name("migration", event.migration());
 }
 
 Status damaged(const std::string& key, const Status& flaw) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// What comes out of etcd is input, since any host may have written it. Every record passes through
+// What comes out of etcd is input, since it may be old or damaged. Every record passes through
 // `decode`, and so no other code meets a name that is not one, or text that could steer a terminal.
 
 #include <google/protobuf/message.h>
@@ -28,11 +28,18 @@ Status validate(const api::Host& figures, const std::string& key);
 Status validate(const records::Roster& roster, const std::string& key);
 Status validate(const records::Ports& ports, const std::string& key);
 Status validate(const records::Template& record, const std::string& key);
+Status validate(const records::Holding& holding, const std::string& key);
+Status validate(const records::TemplateTag& tag, const std::string& key);
 Status validate(const records::Vm& vm, const std::string& key);
+Status validate(const records::Finding& finding, const std::string& key);
 Status validate(const records::Arrivals& arrivals, const std::string& key);
 Status validate(const records::Word& word, const std::string& key);
 Status validate(const records::Migration& move, const std::string& key);
 Status validate(const api::Migration& status, const std::string& key);
+Status validate(const api::Event& event, const std::string& key);
+
+// With the one copy of a record of release 0.1.0 among its `copies`.
+records::Holding upgraded(records::Holding holding);
 
 // DATA_LOSS, with what is wrong with the key.
 Status damaged(const std::string& key, const Status& flaw);
@@ -43,17 +50,23 @@ using Validator = Status (*)(const Record&, const std::string& key);
 // The record under `key`. DATA_LOSS if it is missing or malformed: that is an error for whoever
 // needs this very record, and a list passes over it.
 template <typename Record>
-Result<Record> decode(const Snapshot& snapshot, const std::string& key,
+Result<Record> decode(const std::string& key, const std::string& value,
                       Validator<Record> validator = validate) {
-  const Snapshot::Entry* const entry = snapshot.find(key);
-  if (entry == nullptr) return damaged(key, invalid("it is missing"));
   Record record;
-  if (!record.ParseFromString(entry->value))
+  if (!record.ParseFromString(value))
     return damaged(key, invalid("it does not hold a {}", Record::descriptor()->name()));
   Status sound = validator(record, key);
   sound.Update(sanitize(record));
   if (!sound.ok()) return damaged(key, sound);
   return record;
+}
+
+template <typename Record>
+Result<Record> decode(const Snapshot& snapshot, const std::string& key,
+                      Validator<Record> validator = validate) {
+  const Snapshot::Entry* const entry = snapshot.find(key);
+  if (entry == nullptr) return damaged(key, invalid("it is missing"));
+  return decode(key, entry->value, validator);
 }
 
 }  // namespace caravan

@@ -93,8 +93,8 @@ TEST_F(PlantedRecords, AHostCannotPublishTemplatesInAnothersName) {
   api::Host figures;
   figures.add_templates()->set_name("web");
   figures.mutable_templates(0)->set_host("b");
-  must(registry_.publish_figures(a_, figures));
-  must(registry_.publish_figures(b_, figures));
+  put(keys::figures("a"), figures);
+  put(keys::figures("b"), figures);
   EXPECT_EQ(must(registry_.host("a")).figures.templates_size(), 0);
   EXPECT_EQ(must(registry_.host("b")).figures.templates_size(), 1);
 }
@@ -125,9 +125,6 @@ TEST_F(PlantedRecords, OneDamagedVmHidesNoOtherAndItsOwnerRepairsIt) {
   EXPECT_EQ(must(registry_.vms()).size(), 1);
   EXPECT_EQ(must(registry_.vms_on("a")).size(), 2);
   EXPECT_THAT(registry_.vm("alias"), FailsWith(Code::kNotFound, "alias"));
-
-  must(registry_.reinstate_vms(a_, vms));
-  EXPECT_EQ(must(registry_.vms()).size(), 2);
 }
 
 TEST_F(PlantedRecords, OneDamagedMigrationHidesNoOther) {

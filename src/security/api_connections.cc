@@ -3,15 +3,17 @@
 #include <fcntl.h>
 #include <linux/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 namespace caravan {
 namespace {
 
-uint64_t address_of(const Endpoint& peer) { return peer.with_port(0).pack(); }
+Endpoint address_of(const Endpoint& peer) { return peer.with_port(0); }
 
 bool has_ended(const Fd& socket) {
   pollfd request{.fd = socket.get(), .events = POLLRDHUP};
@@ -34,23 +36,25 @@ void ApiConnections::add(const Fd& socket, const Endpoint& peer, Instant now) {
   // The peer can have its port again only if its last connection from there has ended.
   for (List* const list : {&unknown_, &viewers_})
     list->remove_if([&](const Connection& each) { return each.peer == peer; });
-  make_room(unknown_);
+  make_room(unknown_, most_unknown_);
   unknown_.push_back({std::move(second), peer, now});
+  unknown_peers_.insert(peer);
 }
 
 void ApiConnections::note(const Endpoint& peer, Principal::Role role) {
   const MutexLock lock(mutex_);
+  if (unknown_peers_.erase(peer) == 0) return;
   const auto found = std::ranges::find(unknown_, peer, &Connection::peer);
-  if (found == unknown_.end()) return;
-  if (role == Principal::Role::kOperator) return static_cast<void>(unknown_.erase(found));
-  make_room(viewers_);
+  if (role != Principal::Role::kViewer && role != Principal::Role::kToken)
+    return static_cast<void>(unknown_.erase(found));
+  make_room(viewers_, kMostOfAKind);
   viewers_.splice(viewers_.end(), unknown_, found);
 }
 
 void ApiConnections::sweep(Instant now) {
   const MutexLock lock(mutex_);
   for (auto each = unknown_.begin(); each != unknown_.end();) {
-    const bool over = now - each->opened_at > kPatience || has_ended(each->socket);
+    const bool over = now - each->opened_at > patience_ || has_ended(each->socket);
     each = over ? cut(unknown_, each) : std::next(each);
   }
   for (auto each = viewers_.begin(); each != viewers_.end();)
@@ -73,9 +77,27 @@ bool ApiConnections::ration() {
   return !unknown_.empty() || !viewers_.empty();
 }
 
-void ApiConnections::make_room(List& list) {
-  if (list.size() < kMostOfAKind) return;
-  std::map<uint64_t, size_t> counts;
+bool ApiConnections::is_behind(Instant now) {
+  constexpr Duration kNew = 250ms;  // No caller can hold up the others for longer.
+  const MutexLock lock(mutex_);
+  size_t unread = 0;
+  for (const Connection& each :
+       unknown_ | std::views::reverse | std::views::take(4 * kMostUnread)) {
+    int bytes = 0;
+    if (now - each.opened_at < kNew) ::ioctl(each.socket.get(), FIONREAD, &bytes);
+    if (bytes > 0) ++unread;
+  }
+  return unread >= kMostUnread;
+}
+
+size_t ApiConnections::size() {
+  const MutexLock lock(mutex_);
+  return unknown_.size() + viewers_.size();
+}
+
+void ApiConnections::make_room(List& list, size_t most) {
+  if (list.size() < most) return;
+  std::map<Endpoint, size_t> counts;
   for (const Connection& each : list) ++counts[address_of(each.peer)];
   cut(list, std::ranges::max_element(
                 list, {}, [&](const Connection& each) { return counts[address_of(each.peer)]; }));
@@ -84,6 +106,7 @@ void ApiConnections::make_room(List& list) {
 // gRPC then finds the connection at its end, and frees what it had for it.
 ApiConnections::List::iterator ApiConnections::cut(List& list, List::iterator connection) {
   ::shutdown(connection->socket.get(), SHUT_RDWR);
+  unknown_peers_.erase(connection->peer);
   return list.erase(connection);
 }
 

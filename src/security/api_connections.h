@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -10,8 +11,9 @@
 
 namespace caravan {
 
-// The connections to the API that are not known to be operators'. gRPC sets no limit to their
-// number, so this keeps a second descriptor of each, by which to cut it. Thread-safe.
+// The connections to the API that are not known to be operators' or the fleet's own. gRPC sets no
+// limit to their number, so this keeps a second descriptor of each, by which to cut it.
+// Thread-safe.
 class ApiConnections {
  public:
   // Of those that have yet to make a call that is admitted, and again of viewers'.
@@ -22,6 +24,10 @@ class ApiConnections {
   // anybody's calls once it keeps too much.
   static constexpr uint64_t kMostBytes = 32 << 20;
 
+  ApiConnections() = default;
+  ApiConnections(size_t most_unknown, Duration patience)
+      : most_unknown_(most_unknown), patience_(patience) {}
+
   // Makes room for it, at the cost of whichever address has the most.
   void add(const Fd& socket, const Endpoint& peer, Instant now);
   // A call of this role has been admitted on the peer's connection.
@@ -30,6 +36,11 @@ class ApiConnections {
   void sweep(Instant now);
   // Cuts those that have sent the most, while that is too much. Returns whether any are left.
   bool ration();
+  // Whether so many of the newest have sent bytes that gRPC has yet to read. More would only push
+  // these out before their handshakes are done, so they had better wait in the kernel.
+  static constexpr size_t kMostUnread = 16;
+  bool is_behind(Instant now);
+  size_t size();
 
  private:
   struct Connection {
@@ -39,11 +50,14 @@ class ApiConnections {
   };
   using List = std::list<Connection>;  // Oldest first.
 
-  static void make_room(List& list);
-  static List::iterator cut(List& list, List::iterator connection);
+  void make_room(List& list, size_t most) REQUIRES(mutex_);
+  List::iterator cut(List& list, List::iterator connection) REQUIRES(mutex_);
 
+  const size_t most_unknown_ = kMostOfAKind;
+  const Duration patience_ = kPatience;
   Mutex mutex_;
   List unknown_ GUARDED_BY(mutex_);
+  std::set<Endpoint> unknown_peers_ GUARDED_BY(mutex_);  // Every call asks, one at a time.
   List viewers_ GUARDED_BY(mutex_);
 };
 

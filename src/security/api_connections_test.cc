@@ -52,6 +52,17 @@ TEST_F(ApiConnectionsTest, OnlyOneThatHasMadeNoCallRunsOutOfTime) {
   EXPECT_FALSE(is_cut(1) || is_cut(2));
 }
 
+TEST_F(ApiConnectionsTest, OnlyNewcomersThatWaitToBeReadHoldUpOthersAndNotForLong) {
+  for (size_t i = 0; i < ApiConnections::kMostUnread; ++i) connect(1);
+  EXPECT_FALSE(connections_.is_behind(Instant{}));
+  char byte = 0;
+  for (const Pair& pair : pairs_) ASSERT_EQ(::send(pair.theirs.get(), &byte, 1, 0), 1);
+  EXPECT_TRUE(connections_.is_behind(Instant{}));
+  EXPECT_FALSE(connections_.is_behind(Instant{} + 1s));
+  ASSERT_EQ(::recv(pairs_[0].ours.get(), &byte, 1, 0), 1);
+  EXPECT_FALSE(connections_.is_behind(Instant{}));
+}
+
 TEST_F(ApiConnectionsTest, ACrowdFromOneAddressPushesOutOnlyItself) {
   connect(1);
   for (size_t i = 0; i < kMost; ++i) connect(2);

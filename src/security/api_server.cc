@@ -1,5 +1,6 @@
 #include "security/api_server.h"
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <google/protobuf/message.h>
 #include <grpc/grpc.h>
@@ -11,8 +12,10 @@
 #include <sys/socket.h>
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <optional>
+#include <unordered_map>
 
 #include "security/api_connections.h"
 #include "security/grpc_security.h"
@@ -27,25 +30,21 @@ using Role = Principal::Role;
 constexpr int kMostRequestBytes = 4 * kMiB;
 // For requests that have yet to be decoded. Beyond it, gRPC cancels calls.
 constexpr size_t kMostBufferBytes = 256 * kMiB;
+// It counts each connection too, and ends idle ones first. This allows for 20,000.
+constexpr size_t kBytesForAFleet = 1280 * kMiB;
 constexpr int kMostThreads = 768;
+constexpr int kPollersForAFleet = 4;
 constexpr int kMostCallsOfAConnection = 256;
+constexpr size_t kMostParsed = 32'768;
 constexpr Duration kSweepInterval = 500ms;
 constexpr Duration kRationInterval = 10ms;  // A fast network brings some 10 MiB in that time.
 
 Status unvetted() { return error(Code::kPermissionDenied, "the call was not vetted"); }
 
-std::optional<Endpoint> peer_of(const Fd& socket) {
-  sockaddr_in peer{};
-  socklen_t size = sizeof peer;
-  if (::getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) != 0)
-    return std::nullopt;
-  return Endpoint::unpack(uint64_t{ntohl(peer.sin_addr.s_addr)} << 16 | ntohs(peer.sin_port));
-}
-
-void set_limits(grpc::ServerBuilder& builder) {
+void set_limits(grpc::ServerBuilder& builder, bool for_a_fleet) {
+  const size_t bytes = kMostBufferBytes + (for_a_fleet ? kBytesForAFleet : 0);
   builder.SetMaxReceiveMessageSize(kMostRequestBytes);
-  builder.SetResourceQuota(
-      grpc::ResourceQuota().Resize(kMostBufferBytes).SetMaxThreads(kMostThreads));
+  builder.SetResourceQuota(grpc::ResourceQuota().Resize(bytes).SetMaxThreads(kMostThreads));
   builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, kMostCallsOfAConnection);
   // A compressed request would be measured only after it had been inflated.
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
@@ -58,22 +57,33 @@ void set_limits(grpc::ServerBuilder& builder) {
 // What all calls share.
 class ApiServer::Gate {
  public:
-  Gate(Security keyring, std::set<std::string> for_viewers)
-      : keyring_(std::move(keyring)), for_viewers_(std::move(for_viewers)) {}
+  using Policy = std::function<bool(const Principal& who, const std::string& method)>;
+  using Shown = std::shared_ptr<const Certificate>;
 
-  Result<Role> admit(const grpc::ServerContextBase& context, const std::string& method) {
-    Principal caller{Role::kOperator};
-    if (keyring_) {
-      ASSIGN_OR_RETURN(caller, keyring_->vet(peer_certificate(context.auth_context().get())));
+  Gate(Security keyring, Policy allows, size_t most_unknown, Duration patience)
+      : keyring(std::move(keyring)),
+        serves_a_fleet(most_unknown > ApiConnections::kMostOfAKind),
+        connections(most_unknown, patience),
+        allows_(std::move(allows)) {}
+
+  // Gives null in plain text, where everybody is an operator.
+  Result<Shown> admit(const grpc::ServerContextBase& context, const std::string& method) {
+    Shown shown;
+    if (keyring) {
+      ASSIGN_OR_RETURN(shown, vet(std::string(peer_certificate(context.auth_context().get()))));
     }
-    if (!caller.is_person()) return needs_an_operator(caller);
-    const std::string peer = context.peer();  // "ipv4:192.0.2.1:50000"
-    if (const auto endpoint = Endpoint::parse(peer.substr(peer.find(':') + 1)); endpoint.ok())
-      connections.note(*endpoint, caller.role);
-    if (caller.role == Role::kOperator || for_viewers_.contains(method)) return caller.role;
-    return needs_an_operator(caller);
+    const Role role = shown ? shown->holder.role : Role::kOperator;
+    const bool allowed = !shown || allows_(shown->holder, method);
+    // "ipv4:192.0.2.1:50000" or "ipv6:%5B2001:db8::1%5D:50000"
+    const std::string peer = absl::StrReplaceAll(context.peer(), {{"%5B", "["}, {"%5D", "]"}});
+    const auto endpoint = Endpoint::parse(peer.substr(peer.find(':') + 1));
+    if (endpoint.ok() && (allowed || shown->holder.is_person())) connections.note(*endpoint, role);
+    if (!allowed) return needs_an_operator(shown->holder);
+    return shown;
   }
 
+  const Security keyring;
+  const bool serves_a_fleet;
   ApiConnections connections;
   std::atomic<size_t> viewers_calls = 0;
   // A request can take fifty times its length once it is decoded, and gRPC decodes it before it
@@ -81,8 +91,24 @@ class ApiServer::Gate {
   std::mutex decoding;
 
  private:
-  const Security keyring_;
-  const std::set<std::string> for_viewers_;
+  // OpenSSL takes longer to parse a certificate than the rest of a call takes.
+  Result<Shown> vet(const std::string& pem) {
+    const MutexLock lock(mutex_);
+    auto known = parsed_.find(pem);
+    if (known == parsed_.end()) {
+      RETURN_IF_ERROR(keyring->vet(pem).status());
+      if (parsed_.size() >= kMostParsed) parsed_.clear();
+      known = parsed_.emplace(pem, std::make_shared<Certificate>(*Certificate::parse(pem))).first;
+    }
+    if (const Status valid = known->second->check_dates(); !valid.ok())
+      return Status(Code::kPermissionDenied, valid.message());
+    RETURN_IF_ERROR(keyring->check_unrevoked(*known->second));
+    return known->second;
+  }
+
+  const Policy allows_;
+  Mutex mutex_;
+  std::unordered_map<std::string, Shown> parsed_ GUARDED_BY(mutex_);
 };
 
 // gRPC makes one for each call, on the thread that will serve it, before it decodes the request.
@@ -104,12 +130,14 @@ class ApiServer::Call final : public hooks::Interceptor {
   }
 
   const Status& verdict() const { return verdict_; }
+  const Certificate* shown() const { return shown_.get(); }
+  bool is_abandoned() const { return context_.IsCancelled(); }
 
   void Intercept(hooks::InterceptorBatchMethods* batch) override {
     const bool begins = batch->QueryInterceptionHookPoint(Hook::POST_RECV_INITIAL_METADATA);
     const bool hears = batch->QueryInterceptionHookPoint(Hook::POST_RECV_MESSAGE);
     if (begins) vet();
-    if (hears && !of_operator_)
+    if (hears && !trusted_)
       examine(static_cast<google::protobuf::Message*>(batch->GetRecvMessage()));
     if (begins) turn_ = {};
     // A service of gRPC's own, such as reflection, does not ask for its admission.
@@ -123,10 +151,13 @@ class ApiServer::Call final : public hooks::Interceptor {
 
  private:
   void vet() {
-    const Result<Role> role = gate_.admit(context_, method_);
-    verdict_ = role.status();
-    of_operator_ = role.ok() && *role == Role::kOperator;
-    counted_ = role.ok() && !of_operator_;
+    const Result<Gate::Shown> shown = gate_.admit(context_, method_);
+    verdict_ = shown.status();
+    shown_ = shown.value_or(nullptr);
+    // A token's holder shares the viewers' limits.
+    counted_ =
+        shown_ && (shown_->holder.role == Role::kViewer || shown_->holder.role == Role::kToken);
+    trusted_ = shown.ok() && !counted_;
     if (counted_ && gate_.viewers_calls++ >= kMostViewersCalls) {
       verdict_ = error(Code::kResourceExhausted,
                        "viewers have {} calls under way, which is the most", kMostViewersCalls);
@@ -149,7 +180,8 @@ class ApiServer::Call final : public hooks::Interceptor {
   grpc::ServerContextBase& context_;
   const std::string method_;
   Status verdict_ = unvetted();
-  bool of_operator_ = false;
+  Gate::Shown shown_;
+  bool trusted_ = false;
   bool counted_ = false;
   std::unique_lock<std::mutex> turn_;
 };
@@ -170,8 +202,31 @@ class ApiServer::Calls final : public hooks::ServerInterceptorFactoryInterface {
 };
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Security& security,
-                                                    grpc::Service& service,
-                                                    std::set<std::string> for_viewers) {
+                                                    grpc::Service& service, Grants grants,
+                                                    const Local* local) {
+  std::vector services = {&service};
+  if (local != nullptr) services.push_back(&local->service);
+  auto allows = [security, grants = std::move(grants), own = local != nullptr ? local->calls : ""](
+                    const Principal& who, const std::string& method) {
+    return who.role == Role::kOperator ||
+           (grants.contains(who.role) && grants.at(who.role).contains(method)) ||
+           (!own.empty() && method.starts_with(own) && who == security->holder());
+  };
+  return start(address,
+               std::make_shared<Gate>(security, std::move(allows), ApiConnections::kMostOfAKind,
+                                      ApiConnections::kPatience),
+               services);
+}
+
+Result<std::unique_ptr<ApiServer>> ApiServer::start_for_all(
+    Endpoint address, const Security& security, const std::vector<grpc::Service*>& services,
+    size_t most_unknown, Duration patience) {
+  const auto allows = [](const Principal&, const std::string&) { return true; };
+  return start(address, std::make_shared<Gate>(security, allows, most_unknown, patience), services);
+}
+
+Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, std::shared_ptr<Gate> gate,
+                                                    const std::vector<grpc::Service*>& services) {
   std::unique_ptr<ApiServer> api(new ApiServer);
   Result<Fd> listener = listen_on(address);
   if (!listener.ok()) {
@@ -180,18 +235,23 @@ Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Secu
                  address.to_string());
   }
   api->listener_ = *std::move(listener);
-  api->gate_ = std::make_shared<Gate>(security, std::move(for_viewers));
+  api->gate_ = std::move(gate);
 
-  api->credentials_ = agent_server_credentials(security);
+  api->credentials_ = agent_server_credentials(api->gate_->keyring);
   grpc::ServerBuilder builder;
   configure_agent_server(builder);
-  set_limits(builder);
+  set_limits(builder, api->gate_->serves_a_fleet);
+  if (api->gate_->serves_a_fleet) {  // The pollers do the handshakes, and by default there are two.
+    builder.SetSyncServerOption(grpc::ServerBuilder::MIN_POLLERS, kPollersForAFleet);
+    builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 4 * kPollersForAFleet);
+  }
   std::vector<std::unique_ptr<hooks::ServerInterceptorFactoryInterface>> interceptors;
   interceptors.push_back(std::make_unique<Calls>(api->gate_));
   builder.experimental().SetInterceptorCreators(std::move(interceptors));
   api->acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, api->credentials_);
-  api->server_ = builder.RegisterService(&service).BuildAndStart();
+  for (grpc::Service* const service : services) builder.RegisterService(service);
+  api->server_ = builder.BuildAndStart();
   if (!api->server_) return error(Code::kInternal, "cannot start the server of the API");
   api->accepting_ =
       std::jthread([self = api.get()](const std::stop_token& stop) { self->accept_all(stop); });
@@ -210,6 +270,12 @@ Status ApiServer::admission() {
   return Call::current != nullptr ? Call::current->verdict() : unvetted();
 }
 
+const Certificate* ApiServer::callers_certificate() {
+  return Call::current != nullptr ? Call::current->shown() : nullptr;
+}
+
+bool ApiServer::is_abandoned() { return Call::current->is_abandoned(); }
+
 void ApiServer::accept_all(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "api-accept");
   bool watchful = false;
@@ -219,7 +285,10 @@ void ApiServer::accept_all(const std::stop_token& stop) {
     const Instant now = Clock::now();
     if (now >= ration_at) {
       watchful = gate_->connections.ration();
-      ration_at = now + kRationInterval / 2;
+      // Every call waits while it looks at each connection.
+      const int64_t crowds =
+          std::max<int64_t>(gate_->connections.size() / ApiConnections::kMostOfAKind, 1);
+      ration_at = now + crowds * kRationInterval / 2;
     }
     watchful |= called;
     if (now >= sweep_at) {
@@ -227,19 +296,26 @@ void ApiServer::accept_all(const std::stop_token& stop) {
       sweep_at = now + kSweepInterval / 2;
     }
     if (!called) continue;
+    if (gate_->serves_a_fleet && gate_->connections.is_behind(now)) {
+      std::this_thread::sleep_for(1ms);
+      continue;
+    }
     Fd socket = accept_from(listener_);
     if (!socket) std::this_thread::sleep_for(1ms);  // It may be for want of descriptors.
-    const std::optional<Endpoint> peer = socket ? peer_of(socket) : std::nullopt;
-    if (!peer) continue;
-    const int on = 1;
-    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-    gate_->connections.add(socket, *peer, now);
-    hooks::ExternalConnectionAcceptor::NewConnectionParameters connection;
-    connection.listener_fd = listener_.get();
-    connection.fd = ::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0);  // gRPC closes it.
-    if (connection.fd < 0) continue;
-    acceptor_->HandleNewConnection(&connection);
+    serve(socket);
   }
+}
+
+void ApiServer::serve(const Fd& connection) {
+  const Endpoint peer = Endpoint::of_peer(connection);
+  if (peer == Endpoint()) return;
+  const int on = 1;
+  ::setsockopt(connection.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  gate_->connections.add(connection, peer, Clock::now());
+  hooks::ExternalConnectionAcceptor::NewConnectionParameters parameters;
+  parameters.listener_fd = listener_.get();
+  parameters.fd = ::fcntl(connection.get(), F_DUPFD_CLOEXEC, 0);  // gRPC closes it.
+  if (parameters.fd >= 0) acceptor_->HandleNewConnection(&parameters);
 }
 
 }  // namespace caravan

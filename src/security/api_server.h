@@ -1,16 +1,18 @@
 #pragma once
 
-// An agent's gRPC server: who may make which call, and how much of the agent all those who are not
-// operators can take together.
+// The gRPC server of an agent or a member: who may make which call, and how much of it strangers
+// and viewers can take together.
 
 #include <grpcpp/server.h>
 #include <grpcpp/server_builder.h>
 #include <grpcpp/server_context.h>
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/socket.h"
 #include "base/status.h"
@@ -24,19 +26,38 @@ class ApiServer {
   static constexpr size_t kMostViewersCalls = 128;              // Each has a thread.
   static constexpr size_t kMostViewersRequestBytes = 1 * kMiB;  // Once it is decoded.
 
-  // Operators may make every call, and viewers those of `for_viewers`, such as
-  // "/caravan.api.Agent/GetHost". Each connection gets the latest credentials, and each call is
-  // checked against the latest revocations. The service must outlive the server.
+  // A second service, whose `calls` the server's own certificate may make too.
+  struct Local {
+    grpc::Service& service;
+    std::string calls;  // What their names begin with.
+  };
+
+  // The calls that each role may make, such as "/caravan.api.Agent/GetHost".
+  using Grants = std::map<Principal::Role, std::set<std::string>>;
+
+  // Operators may make every call, and others only those of `grants`. Each connection gets the
+  // latest credentials, and each call is checked against the latest revocations. The service must
+  // outlive the server.
   static Result<std::unique_ptr<ApiServer>> start(Endpoint address, const Security& security,
-                                                  grpc::Service& service,
-                                                  std::set<std::string> for_viewers = {});
+                                                  grpc::Service& service, Grants grants = {},
+                                                  const Local* local = nullptr);
+  // Likewise, but it admits every role, and leaves the rest to the methods. `most_unknown` limits
+  // the connections that have yet to make a call, and `patience` how long they may take.
+  static Result<std::unique_ptr<ApiServer>> start_for_all(
+      Endpoint address, const Security& security, const std::vector<grpc::Service*>& services,
+      size_t most_unknown, Duration patience);
   ~ApiServer();  // It cancels the calls that are under way.
 
   Endpoint address() const { return Endpoint::of_socket(listener_); }
+  void serve(const Fd& connection);  // One that has been accepted, at whatever address.
 
   // Every method of the service must begin by asking this, on its own thread, and return a failure
   // at once. gRPC 1.51's own way to refuse a call, a metadata processor, dies of certain headers.
   static Status admission();
+  // That of an admitted call, for as long as its method runs. Null in plain text.
+  static const Certificate* callers_certificate();
+  // Whether its caller has stopped waiting.
+  static bool is_abandoned();
 
  private:
   class Gate;
@@ -44,6 +65,8 @@ class ApiServer {
   class Calls;
 
   ApiServer() = default;
+  static Result<std::unique_ptr<ApiServer>> start(Endpoint address, std::shared_ptr<Gate> gate,
+                                                  const std::vector<grpc::Service*>& services);
   void accept_all(const std::stop_token& stop);
 
   Fd listener_;

@@ -1,5 +1,6 @@
 #include "security/authority.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -31,6 +32,7 @@ std::string stem_of(const Principal& holder) {
 IdentityFiles files_of(const fs::path& directory, const Principal& holder) {
   if (holder.role == Role::kHost) return IdentityFiles::of_host(directory, holder.name);
   if (holder.role == Role::kEtcd) return IdentityFiles::of_etcd(directory);
+  if (holder.role == Role::kAuthority) return IdentityFiles::of_signer(directory);
   const bool first = holder == Principal{Role::kOperator, kFirstOperator};
   return IdentityFiles::of_operator(first ? directory : directory / stem_of(holder));
 }
@@ -72,7 +74,7 @@ Result<Revocations> read_revocations(const fs::path& directory) {
 }
 
 // Of every certificate that the folder knows of. It goes by the names in the ledger, whose files
-// were empty in earlier releases.
+// are empty for hosts that have joined, as all were in earlier releases.
 Result<std::map<Principal, std::set<std::string>>> serials_in(const fs::path& directory) {
   ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
   std::map<Principal, std::set<std::string>> serials;
@@ -80,7 +82,7 @@ Result<std::map<Principal, std::set<std::string>>> serials_in(const fs::path& di
   std::error_code missing;
   for (const fs::path& ledger : fs::directory_iterator(directory / kLedgers, missing)) {
     const std::string stem = ledger.filename();
-    for (const Role role : {Role::kOperator, Role::kViewer, Role::kHost}) {
+    for (const Role role : kNamedRoles) {
       const Principal holder{role, stem.substr(stem.find('-') + 1)};
       if (stem != stem_of(holder)) continue;
       for (const fs::path& entry : fs::directory_iterator(ledger, missing)) {
@@ -138,6 +140,12 @@ Status enter_in_ledger(const fs::path& directory, const Issued& issued) {
   const fs::path ledger = ledger_of(directory, issued.holder);
   RETURN_IF_ERROR(make_folder(ledger));
   return replace_file(ledger / issued.serial, issued.pem, 0644);
+}
+
+// With no certificate there, the folder never renews it.
+Status enter_serial(const fs::path& directory, const Principal& holder, const std::string& serial) {
+  RETURN_IF_ERROR(make_folder(ledger_of(directory, holder)));
+  return open_file(ledger_of(directory, holder) / serial, O_WRONLY | O_CREAT, 0644).status();
 }
 
 // The ledger comes first, so that there is never a certificate that cannot be revoked.
@@ -222,22 +230,17 @@ Result<std::vector<Issued>> certificates_in(const fs::path& directory) {
   return all;
 }
 
-Status check_distinct(const fs::path& directory, const Principal& holder) {
-  const auto has_the_name = [&](Role role) {
-    const Principal other{role, holder.name};
-    return other != holder && (is_there(ledger_of(directory, other)) ||
-                               is_there(files_of(directory, other).certificate));
-  };
-  if (holder.name != "root" && holder.name != "etcd" &&
-      std::ranges::none_of(std::array{Role::kOperator, Role::kViewer, Role::kHost}, has_the_name)) {
-    return ok();
-  }
-  return invalid("etcd would take {} for somebody else of that name; choose another",
-                 describe(holder));
-}
-
 Result<Issued> issue_certificate(const fs::path& directory, const Principal& holder, Life life) {
   RETURN_IF_ERROR(check_name(name_of(holder.role), holder.name));
+  // etcd's peer port admits whoever has that name.
+  if (holder.name == "etcd") return invalid("the name 'etcd' is the members'; choose another");
+  // A cordon bears only its author's name, and a drainer may lift those that bear its own.
+  if (holder.role == Role::kOperator || holder.role == Role::kDrainer) {
+    const Principal namesake{holder.role == Role::kDrainer ? Role::kOperator : Role::kDrainer,
+                             holder.name};
+    if (is_there(ledger_of(directory, namesake)))
+      return invalid("{} has that name; choose another", describe(namesake));
+  }
   return issue(directory, holder, holder.role == Role::kHost ? "DNS:" + holder.name : "", life);
 }
 
@@ -246,10 +249,45 @@ Result<Issued> issue_etcd_certificate(const fs::path& directory,
   if (addresses.empty()) return invalid("etcd's certificate needs at least one address");
   std::vector<std::string> names;
   for (const std::string& address : addresses) {
-    RETURN_IF_ERROR(check_name("etcd host", address));
-    names.push_back((Endpoint::parse(address + ":1").ok() ? "IP:" : "DNS:") + address);
+    ASSIGN_OR_RETURN(const std::string host, HostPort::parse_host(address));
+    names.push_back((Endpoint::parse_ip(host).ok() ? "IP:" : "DNS:") + host);
   }
   return issue(directory, {Role::kEtcd, "etcd"}, fmt::to_string(fmt::join(names, ",")), life);
+}
+
+Result<Issued> issue_signer(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  ASSIGN_OR_RETURN(const Certificate own, Certificate::parse(to_pem(*authority.certificate)));
+  return issue(directory, own.holder, "", {});
+}
+
+Result<Credentials> issue_token(const fs::path& directory, const std::string& id, Duration life) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  const Identity made = make_identity({{Role::kToken, id}, "", life}, &authority);
+  return Credentials{to_pem(*authority.certificate), to_pem(*made.certificate), to_pem(*made.key)};
+}
+
+Status note_joined_hosts(const fs::path& directory, std::span<const std::string> pems) {
+  ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
+                   read_certificate(IdentityFiles::of_authority(directory).certificate));
+  for (const std::string& pem : pems) {
+    const Result<Certificate> says = Certificate::parse(pem);
+    if (says.ok() && !is_there(ledger_of(directory, says->holder) / says->serial) &&
+        signed_by(authority.get(), parse_certificate(pem).get(), parse_signer(pem).get()) &&
+        check_name("host", says->holder.name).ok())
+      RETURN_IF_ERROR(enter_serial(directory, says->holder, says->serial));
+  }
+  return ok();
+}
+
+// Any serial number of the generation will do, since a revocation covers the whole lineage.
+Status note_joined_host(const fs::path& directory, const std::string& host) {
+  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory));
+  const Principal holder{Role::kHost, host};
+  if (is_there(ledger_of(directory, holder))) return ok();
+  const std::string serial =
+      fmt::format("{:x}{:016x}", revoked.generation_for(holder), fresh_seed());
+  return enter_serial(directory, holder, to_hex(*from_hex(serial)));
 }
 
 Result<Issued> renew_certificate(const fs::path& directory, const Issued& old, Life life) {
@@ -283,11 +321,7 @@ Status revoke_certificates(const fs::path& directory, const std::set<Principal>&
       entries.insert(serial);
       generations.insert(generation_of(serial));
     }
-    for (const uint32_t generation : generations) {
-      // An earlier release takes the whole of "ada#1" for the holder's name.
-      const Principal as_user{holder.role, EtcdUser::of(holder, generation).name};
-      entries.insert({lineage_of(holder, generation), lineage_of(as_user, generation)});
-    }
+    for (const uint32_t generation : generations) entries.insert(lineage_of(holder, generation));
   }
   return write_revocations(directory, entries, before.dates).status();
 }
@@ -304,30 +338,6 @@ Result<std::map<Principal, bool>> holders_in(const fs::path& directory) {
     });
   }
   return holders;
-}
-
-Result<std::map<EtcdUser, bool>> etcd_users_in(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const auto serials, serials_in(directory));
-  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory));
-  ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
-  std::map<std::string, std::string>
-      pems;  // A certificate may have been brought from another copy.
-  for (const Issued& issued : latest) pems[issued.serial] = issued.pem;
-  std::map<EtcdUser, bool> users;
-  for (const auto& [holder, of_holder] : serials) {
-    // Another copy of the folder may have issued these.
-    for (uint32_t past = 0; past < revoked.generation_for(holder); ++past)
-      users[EtcdUser::of(holder, past)] = true;
-    for (const std::string& serial : of_holder) {
-      if (const auto entry = read_certificate(ledger_of(directory, holder) / serial); entry.ok())
-        pems.emplace(serial, to_pem(**entry));
-      const EtcdUser user =
-          pems.contains(serial) ? EtcdUser::in(pems.at(serial)) : EtcdUser::of(holder, 0);
-      users.emplace(user, true).first->second &=
-          revoked.covers({.serial = serial, .lineage = lineage_of(holder, generation_of(serial))});
-    }
-  }
-  return users;
 }
 
 Result<std::vector<Issued>> renewals_in(const fs::path& directory) {

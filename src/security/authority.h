@@ -6,9 +6,10 @@
 //   ca.crl                         the list of what it has revoked
 //   published.crl                  an earlier list, while etcd has yet to be told of the latest
 //   operator.crt  operator.key     for the command line
-//   operator-NAME/  viewer-NAME/   a folder for one person, with ca.crt and a pair like that
+//   ROLE-NAME/                     for an operator, drainer or viewer: ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
-//   etcd.crt  etcd.key             for etcd's members, if they are to speak TLS
+//   etcd.crt  etcd.key             for the members
+//   signer.crt  signer.key         for the members too, if they are to sign; see signer.h
 //   issued/ROLE-NAME/SERIAL        the ledger: every certificate, since any may still be in use
 //
 // Each holder needs only ca.crt and its own pair. Only issuing, renewing and revoking need ca.key.
@@ -23,7 +24,6 @@
 
 #include "base/status.h"
 #include "security/credentials.h"
-#include "security/etcd_user.h"
 
 namespace caravan {
 
@@ -42,10 +42,6 @@ struct Issued : Certificate {
 // `file` is then where a renewal would go.
 Result<std::vector<Issued>> certificates_in(const std::filesystem::path& directory);
 
-// etcd tells certificates apart by name alone. So a name must be neither one of etcd's own, nor one
-// that the folder has given to another role.
-Status check_distinct(const std::filesystem::path& directory, const Principal& holder);
-
 // How long a new certificate lasts. Empty is what is usual for its role.
 using Life = std::optional<Duration>;
 
@@ -55,6 +51,16 @@ Result<Issued> issue_certificate(const std::filesystem::path& directory, const P
                                  Life life = {});
 Result<Issued> issue_etcd_certificate(const std::filesystem::path& directory,
                                       std::span<const std::string> addresses, Life life = {});
+
+Result<Issued> issue_signer(const std::filesystem::path& directory);
+// The identity in a token for joining. The folder keeps nothing of it.
+Result<Credentials> issue_token(const std::filesystem::path& directory, const std::string& id,
+                                Duration life);
+
+// These enter hosts that members have signed for in the ledger, so that they can be revoked. The
+// first passes over text that is no such certificate. The second is for when etcd cannot give one.
+Status note_joined_hosts(const std::filesystem::path& directory, std::span<const std::string> pems);
+Status note_joined_host(const std::filesystem::path& directory, const std::string& host);
 
 // The same key, for another term. A life that was shorter than usual stays so. Nothing secret is
 // made, so the result can travel by any way.
@@ -67,8 +73,6 @@ Status revoke_certificates(const std::filesystem::path& directory,
                            const std::set<Principal>& holders);
 // All whom the folder has ever given a certificate, and whether each of those has been revoked.
 Result<std::map<Principal, bool>> holders_in(const std::filesystem::path& directory);
-// The users that their certificates are to etcd, and whether each has only revoked ones.
-Result<std::map<EtcdUser, bool>> etcd_users_in(const std::filesystem::path& directory);
 // The hosts' latest certificates that renew an earlier one, and have not been revoked.
 Result<std::vector<Issued>> renewals_in(const std::filesystem::path& directory);
 // Adds to the folder's list whatever another copy of the folder has revoked, and gives the result.

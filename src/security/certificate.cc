@@ -10,7 +10,6 @@
 #include "base/check.h"
 #include "base/ids.h"
 #include "base/units.h"
-#include "security/etcd_user.h"
 #include "security/x509.h"
 
 namespace caravan {
@@ -18,8 +17,8 @@ namespace {
 
 using Role = Principal::Role;
 
-constexpr std::array<std::string_view, 5> kRoleNames = {"authority", "etcd", "operator", "viewer",
-                                                        "host"};
+constexpr std::array<std::string_view, 7> kRoleNames = {"authority", "etcd", "operator", "drainer",
+                                                        "viewer",    "host", "token"};
 
 constexpr size_t kRandomDigits = 16;
 constexpr size_t kLineageDigits = 39;
@@ -90,24 +89,14 @@ std::string lineage_of(const Principal& holder, uint32_t generation) {
 
 bool is_lineage(std::string_view serial) { return serial.size() == kLineageDigits; }
 
-EtcdUser EtcdUser::of(const Principal& holder, uint32_t generation) {
-  if (generation == 0) return {holder, holder.name};
-  return {holder, fmt::format("{}{}{}", holder.name, kGenerationMark, generation)};
-}
-
-EtcdUser EtcdUser::in(std::string_view certificate_pem) {
-  const Result<Certificate> certificate = Certificate::parse(certificate_pem);
-  CHECK(certificate.ok());
-  return {certificate->holder, subject_field(*parse_certificate(certificate_pem), NID_commonName)};
-}
-
 Result<Certificate> Certificate::parse(std::string_view pem) {
   const OpenSsl<X509> parsed = parse_certificate(pem);
   if (!parsed) return invalid("it is not a PEM certificate");
   const auto* const role =
       std::ranges::find(kRoleNames, subject_field(*parsed, NID_organizationalUnitName));
-  const std::string user = subject_field(*parsed, NID_commonName);
-  const std::string name = user.substr(0, user.find(EtcdUser::kGenerationMark));
+  // Release 0.1.0 wrote "ada#1" for a name that had been revoked before.
+  const std::string common_name = subject_field(*parsed, NID_commonName);
+  const std::string name = common_name.substr(0, common_name.find('#'));
   if (role == kRoleNames.end() || name.empty())
     return invalid("it does not give its holder's role and name");
   ASSIGN_OR_RETURN(const int64_t start, to_unix_ms(X509_get0_notBefore(parsed.get())));

@@ -27,11 +27,12 @@ Result<Credentials> load(const fs::path& directory, const IdentityFiles& files) 
   const fs::path authority_path = IdentityFiles::of_authority(directory).certificate;
   ASSIGN_OR_RETURN(const OpenSsl<X509> authority, read_certificate(authority_path));
   ASSIGN_OR_RETURN(const Identity identity, read_identity(files));
-  if (!signed_by(authority.get(), identity.certificate.get())) {
+  if (!signed_by(authority.get(), identity.certificate.get(), identity.signer.get())) {
     return invalid("{} was not signed by the authority in {}", files.certificate.string(),
                    authority_path.string());
   }
-  return Credentials{to_pem(*authority), to_pem(*identity.certificate), to_pem(*identity.key)};
+  return Credentials{to_pem(*authority), to_pem(*identity.certificate, identity.signer.get()),
+                     to_pem(*identity.key)};
 }
 
 Status belongs_to(const IdentityFiles& files, const Principal& holder) {
@@ -89,6 +90,18 @@ Result<Security> Keyring::of_host(const fs::path& directory, std::string_view ho
       host, message_of(keyring.status()), directory.string());
 }
 
+Result<Security> Keyring::of_member(const fs::path& directory) {
+  const auto files = IdentityFiles::of_etcd(directory);
+  Result<Security> keyring = open(directory, files);
+  if (keyring.ok() && (*keyring)->holder().role != Principal::Role::kEtcd)
+    keyring = belongs_to(files, (*keyring)->holder());
+  if (keyring.ok()) return keyring;
+  return invalid(
+      "no usable certificate for a member: {}; make one with `caravan certs issue {} "
+      "--etcd-address IP,...`",
+      message_of(keyring.status()), directory.string());
+}
+
 std::shared_ptr<const Credentials> Keyring::credentials() const {
   const MutexLock lock(mutex_);
   return credentials_;
@@ -97,6 +110,11 @@ std::shared_ptr<const Credentials> Keyring::credentials() const {
 Revocations Keyring::revocations() const {
   const MutexLock lock(mutex_);
   return revocations_;
+}
+
+size_t Keyring::count_revocations() const {
+  const MutexLock lock(mutex_);
+  return revocations_.serials.size() + revocations_.lineages.size();
 }
 
 Result<Principal> Keyring::vet(std::string_view certificate_pem) const {
@@ -196,11 +214,13 @@ bool Keyring::take_if_later(std::string_view certificate_pem) {
     return false;
   }
   const OpenSsl<X509> certificate = parse_certificate(certificate_pem);
+  const OpenSsl<X509> signer = parse_signer(certificate_pem);
   if (!is_key_of(*parse_key(credentials_->key), *certificate) ||
-      !signed_by(parse_certificate(credentials_->authority).get(), certificate.get())) {
+      !signed_by(parse_certificate(credentials_->authority).get(), certificate.get(),
+                 signer.get())) {
     return false;
   }
-  take({credentials_->authority, to_pem(*certificate), credentials_->key});
+  take({credentials_->authority, to_pem(*certificate, signer.get()), credentials_->key});
   return true;
 }
 

@@ -36,6 +36,7 @@ class Keyring {
   static Result<std::shared_ptr<Keyring>> of_person(const std::filesystem::path& directory);
   static Result<std::shared_ptr<Keyring>> of_host(const std::filesystem::path& directory,
                                                   std::string_view host);
+  static Result<std::shared_ptr<Keyring>> of_member(const std::filesystem::path& directory);
 
   explicit Keyring(const Credentials& credentials);
 
@@ -45,6 +46,7 @@ class Keyring {
   // All that it has been offered. Two copies of the authority's folder may have signed lists of
   // which neither includes the other, and `pem` is then one after the other.
   Revocations revocations() const;
+  size_t count_revocations() const;  // It is cheap, and grows with each that is news.
 
   // Who shows this certificate, whose signature TLS has checked. PERMISSION_DENIED if it has been
   // revoked, or has expired, as it may have since the handshake.

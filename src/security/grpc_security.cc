@@ -3,7 +3,6 @@
 #include <absl/base/internal/sysinfo.h>
 #include <absl/synchronization/mutex.h>
 #include <grpc/grpc_security.h>
-#include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
 
 #include <cstdlib>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "security/dialling.h"
 #include "security/x509.h"
 
 namespace caravan {
@@ -63,7 +63,8 @@ class HostVerifier final : public tls::ExternalCertificateVerifier {
     const grpc::string_ref pem = request->peer_cert();
     const Result<Principal> peer = keyring_->vet({pem.data(), pem.size()});
     *verdict = to_grpc(peer.status());
-    if (peer.ok() && *peer != expected_) {
+    const bool any_host = peer.ok() && expected_.name == kAnyHost && peer->role == expected_.role;
+    if (peer.ok() && *peer != expected_ && !any_host) {
       *verdict = to_grpc(error(Code::kPermissionDenied, "expected {}, but {} answered",
                                describe(expected_), describe(*peer)));
     }
@@ -147,7 +148,7 @@ void configure_agent_server(grpc::ServerBuilder& builder) {
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
 }
 
-grpc::ChannelArguments direct_channel_arguments(Duration ping_interval) {
+grpc::ChannelArguments direct_channel_arguments(Duration ping_interval, Duration handshake) {
   // gRPC 1.51 takes a lock between connect(2) and its look at errno. The first time that any lock
   // is contended, Abseil looks for a file that few machines have, and the connection would fail
   // with "No such file or directory". So that look is got over with here.
@@ -161,7 +162,7 @@ grpc::ChannelArguments direct_channel_arguments(Duration ping_interval) {
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, in_ms(100ms));
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, in_ms(500ms));
   // Despite its name, this is the time allowed for connecting.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, in_ms(4s));
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, in_ms(handshake));
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, in_ms(ping_interval));
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, in_ms(kPingTimeout));
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
@@ -172,8 +173,8 @@ std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const 
                                                 const std::string& address) {
   grpc::ChannelArguments arguments = direct_channel_arguments(kAgentPingInterval);
   arguments.SetSslTargetNameOverride(host);
-  return grpc::CreateCustomChannel("ipv4:" + address, credentials_to_reach(security, host),
-                                   arguments);
+  return channel_to(HostPort::parse(address).value_or(HostPort{"0.0.0.0"}),
+                    credentials_to_reach(security, host), arguments);
 }
 
 std::string calling_operator(const Security& security, const grpc::ServerContext& context) {
@@ -188,6 +189,11 @@ std::string_view peer_certificate(const grpc::AuthContext* peer) {
   if (peer == nullptr) return "";
   const auto pems = peer->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
   return pems.empty() ? "" : std::string_view(pems[0].data(), pems[0].size());
+}
+
+gpr_timespec to_deadline(Instant instant) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_nanos((instant - Clock::now()).count(), GPR_TIMESPAN));
 }
 
 // Abseil and gRPC number their codes alike.

@@ -26,8 +26,12 @@ std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security
 void configure_agent_server(grpc::ServerBuilder& builder);
 
 // For any channel to a fixed address: no proxy, quick to reconnect, and pings that make a call to a
-// frozen or unreachable peer fail within `ping_interval` plus 3 s.
-grpc::ChannelArguments direct_channel_arguments(Duration ping_interval);
+// frozen or unreachable peer fail within `ping_interval` plus 3 s. A peer that has accepted a
+// connection has `handshake` to finish it.
+grpc::ChannelArguments direct_channel_arguments(Duration ping_interval, Duration handshake = 4s);
+
+// In place of a name, for a caller who knows only an address. No host can be named so.
+inline constexpr const char* kAnyHost = "*";
 
 // A channel that accepts only the certificate of `host` at the other end. Its calls and streams
 // fail with UNAVAILABLE within 5 s of the agent falling silent.
@@ -40,6 +44,7 @@ std::string calling_operator(const Security& security, const grpc::ServerContext
 // The certificate that the other end has shown. Empty if there is none.
 std::string_view peer_certificate(const grpc::AuthContext* peer);
 
+gpr_timespec to_deadline(Instant instant);
 grpc::Status to_grpc(const Status& status);
 Status from_grpc(const grpc::Status& status);
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Signatures for orders that travel by a way which others can write to, as etcd is.
+// The signatures that release 0.1.0 put on orders in etcd, which the upgrade checks.
 
 #include <map>
 #include <string>
@@ -10,10 +10,6 @@
 #include "security/x509.h"
 
 namespace caravan {
-
-// A bare signature, which says nothing of who made it or whether they are trusted.
-std::string signature_of(std::string_view message, EVP_PKEY& key);
-bool is_signature_of(std::string_view message, std::string_view signature, const X509& certificate);
 
 // Makes and checks signatures with a keyring as it stands. It keeps the keys that it has parsed, so
 // make one for each batch of work. Not thread-safe.
@@ -30,9 +26,6 @@ class Notary {
   Result<Certificate> past_signer_of(std::string_view text, std::string_view signature);
   // The same, but it may have been revoked too.
   Result<Certificate> any_signer_of(std::string_view text, std::string_view signature);
-  std::optional<int64_t> revoked_by_unix_ms(const Certificate& certificate) const {
-    return keyring_.revocations().revoked_by_unix_ms(certificate);
-  }
 
  private:
   struct Signer {

@@ -58,14 +58,6 @@ TEST_F(RevocationsTest, ANameCanBeGivenOutAndRevokedAgainAndAgain) {
   }
 }
 
-TEST_F(RevocationsTest, ALaterGenerationIsAlsoListedAsAnEarlierReleaseKnowsIt) {
-  revoke(folder_, kAda);
-  must(issue_certificate(folder_, kAda));
-  revoke(folder_, kAda);
-  const Revocations listed = must(merge_revocations(folder_, ""));
-  EXPECT_TRUE(listed.lineages.contains(lineage_of({kAda.role, kAda.name + "#1"}, 1)));
-}
-
 TEST_F(RevocationsTest, ALongerListFromAnotherCopyUndoesNothing) {
   ASSERT_TRUE(judge_->offer_revocations(revoke(folder_, kAda)));
   must(issue_certificate(copy_.path(), kA));
@@ -89,10 +81,12 @@ TEST_F(RevocationsTest, AHolderIsKnownFromALedgerOfEmptyFiles) {
   EXPECT_FALSE(must(holders_in(folder_)).at(kAda));
 }
 
-TEST(EtcdUser, TheLongestNameCanBearAGeneration) {
-  const Principal holder{Principal::Role::kHost, std::string(kMaxNameBytes, 'n')};
-  const Identity made = make_identity({holder, "", 1h, 12}, nullptr);
-  EXPECT_EQ(EtcdUser::in(to_pem(*made.certificate)), (EtcdUser{holder, holder.name + "#12"}));
+TEST(Generations, OneThatTheFirstReleaseWroteIntoTheNameIsNoPartOfIt) {
+  const Identity made =
+      make_identity({{Principal::Role::kOperator, "ada#12"}, "", 1h, 12}, nullptr);
+  const Certificate read = must(Certificate::parse(to_pem(*made.certificate)));
+  EXPECT_EQ(read.holder, kAda);
+  EXPECT_EQ(read.lineage, lineage_of(kAda, 12));
 }
 
 }  // namespace

@@ -23,6 +23,10 @@ class TestAuthority : public ScratchFolder {
     must(issue_certificate(path(), {Principal::Role::kHost, host}));
     return must(Keyring::of_host(path(), host));
   }
+  Security of_member() const {
+    must(issue_etcd_certificate(path(), {{"127.0.0.1"}}));
+    return must(Keyring::of_member(path()));
+  }
 
   // Another authority's `identity`, which trusts this one.
   Security trusted_by(const Security& identity) const {

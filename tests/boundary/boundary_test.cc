@@ -1,5 +1,6 @@
 // The real Source and Destination, moving a kind of guest that the product does not have.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -94,7 +95,7 @@ class BoundaryTest : public testing::Test, public Environment {
     for (Participant* end : std::array<Participant*, 2>{&*source, &*destination}) {
       end->work();
       if (time.time_since_epoch() % kTickInterval == 0s) end->tick();
-      if (const std::optional<Request> request = end->registry_request())
+      if (const std::optional<Request> request = end->registry_request(); request && etcd_answers)
         end->tell(std::visit([](const auto& each) { return answer(each); }, *request));
     }
     if (source->finished()) destination->link_failed(error(Code::kUnavailable, "it hung up"));
@@ -195,6 +196,7 @@ class BoundaryTest : public testing::Test, public Environment {
   std::optional<Destination> destination;
 
   std::map<std::string, Model> models;
+  bool etcd_answers = true;
   bool writing = true;
   uint32_t writes_while_pausing = 0;
   uint32_t writes_on_loan = 0;
@@ -219,12 +221,26 @@ TEST_F(BoundaryTest, GuestsThatCannotBeLentStayPausedUntilTheCommitAndArriveWhol
   expect_guests_whole_on(to);
 }
 
-TEST_F(BoundaryTest, OneGuestThatCannotBeLentKeepsItsGroupFromALoan) {
+class MixedGroup : public BoundaryTest, public testing::WithParamInterface<Options::Mode> {};
+INSTANTIATE_TEST_SUITE_P(InEveryMode, MixedGroup,
+                         testing::Values(Options::AUTO, Options::PRECOPY, Options::RELAY,
+                                         Options::POSTCOPY));
+
+TEST_P(MixedGroup, AGuestThatCannotBeLentLeavesAfterTheOthersHavePassedTheirAudits) {
   add_guest("one", HeapGuest::kLendable);
   add_guest("two", "");
-  begin(Options::POSTCOPY);
+  bool audited = false;
+  std::vector<bool> loans;
+  tamper = [&](const Message& message) {
+    audited |= message.header.has_digests();
+    for (const auto& handed : message.header.handover().guests()) {
+      EXPECT_EQ(handed.guest() == 1, audited);
+      loans.push_back(handed.on_loan());
+    }
+  };
+  begin(GetParam());
   EXPECT_EQ(finish().state(), api::Migration::COMMITTED);
-  EXPECT_EQ(writes_on_loan, 0);
+  EXPECT_EQ(loans, std::vector({true, false}));
   expect_guests_whole_on(to);
 }
 
@@ -247,6 +263,10 @@ TEST_F(BoundaryTest, AGuestWithoutAReadSetIsLentAndWhatThatCostsIsMeasured) {
   add_guest("one", HeapGuest::kLendable);
   add_guest("two", HeapGuest::kLendable);
   begin(Options::POSTCOPY);
+  etcd_answers =
+      false;  // Or the loan could be over before a heartbeat has told of its first pause.
+  ASSERT_TRUE(run_until([&] { return tally.checkpoint_pause_us() > 0; }));
+  etcd_answers = true;
   const api::Migration status = finish();
 
   EXPECT_EQ(status.state(), api::Migration::COMMITTED) << status.reason();
@@ -324,6 +344,26 @@ TEST_F(BoundaryTest, ACopyGoesOnOverOneLinkAfterAnother) {
   EXPECT_EQ(status.pages_verified(), 2 * kPages);
   EXPECT_EQ(status.shared_frames_resent(), 0);
   expect_guests_whole_on(to);
+}
+
+// See journal/open.md. A mortal guest's private pages die with its process, as QEMU's do.
+using KnownDefect = BoundaryTest;
+
+TEST_F(KnownDefect, ALentMortalGuestOutlivesItsProcessOnTheSource) {
+  add_guest("one", HeapGuest::kLendable);
+  tamper = drop_digests;
+  begin(Options::POSTCOPY);
+  ASSERT_TRUE(run_until([&] { return writes_on_loan >= 100; }));
+  writing = false;
+  Vm& home = *group.front();
+  HeapGuest::of(home).make_mortal();
+  home.execution().kill();
+  from.guest_exited(home);
+  source->tell(GiveUp{"cancelled"});
+  finish();
+
+  const bool survives = to.find("one") != nullptr || home.whole();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(survives), "survives");
 }
 
 }  // namespace

@@ -7,13 +7,14 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-SIMULATED = "src/hypervisor/simulated/"
+PROCESS = "src/hypervisor/process/"
+BACKENDS = (PROCESS, "src/hypervisor/simulated/", "src/hypervisor/qemu/", "src/hypervisor/kinds/")
 INSIDES = tuple(
-    f"{SIMULATED}abi/{name}.h"
+    f"{PROCESS}abi/{name}.h"
     for name in ("control_block", "dirty_log", "gate", "guest_region", "page_table", "read_set")
 )
 # The simulator and the fuzzers stand in for its process, and the benchmark replays it.
-MAY_SEE_INSIDES = (SIMULATED, "src/lab/bench/", "tests/sim/", "tests/outcomes/", "tests/fuzz/")
+MAY_SEE_INSIDES = (*BACKENDS, "src/lab/bench/", "tests/sim/", "tests/outcomes/", "tests/fuzz/")
 MAY_SEE_NONE_OF_IT = ("src/migration/", "src/agent/host/", "src/hypervisor/", "tests/boundary/")
 
 
@@ -40,7 +41,7 @@ def main():
         file = str(path.relative_to(ROOT))
         if path.suffix in (".h", ".cc") and not file.startswith(MAY_SEE_INSIDES):
             breaches.append(
-                chain(file, SIMULATED if file.startswith(MAY_SEE_NONE_OF_IT) else INSIDES)
+                chain(file, BACKENDS if file.startswith(MAY_SEE_NONE_OF_IT) else INSIDES)
             )
     return "\n".join(" includes ".join(breach) for breach in breaches if breach) or None
 

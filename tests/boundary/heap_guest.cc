@@ -68,11 +68,12 @@ class HeapGuest::Staged final : public StagedCheckpoint {
   std::vector<std::byte> bytes_;
 };
 
-HeapGuest::HeapGuest(Hypervisor& host, const GuestSpec& spec)
+HeapGuest::HeapGuest(Hypervisor& host, const GuestSpec& spec, size_t state_bytes)
     : environment_(host.environment()),
       store_(host.store()),
       boot_(spec.boot),
       lease_end_(spec.standing == Standing::kArriving ? Instant{} : kNever),
+      state_(state_bytes, '\0'),
       pages_(spec.pages) {}
 
 // Execution.
@@ -93,7 +94,7 @@ bool HeapGuest::write(PageNumber page, uint8_t value) {
   }
   (*at(page).own)[value] = std::byte{value};
   mark_dirty(page);
-  state_[kStateBytes - 1 - raw(page)] = static_cast<char>(value);
+  state_[state_.size() - 1 - raw(page) % state_.size()] = static_cast<char>(value);
   ++steps_;
   ++(batches_.empty() ? replies_released_ : batches_.back());
   return true;
@@ -112,7 +113,7 @@ std::string HeapGuest::save_state() const {
 
 Status HeapGuest::load_state(std::string_view state) {
   CHECK(run_state_ == RunState::kPaused);
-  if (state.size() != kStateBytes) return invalid("a state of {} bytes", state.size());
+  if (state.size() != state_.size()) return invalid("a state of {} bytes", state.size());
   state_ = state;
   return ok();
 }
@@ -247,7 +248,7 @@ Checkpoint HeapGuest::take_checkpoint() {
 Result<std::unique_ptr<StagedCheckpoint>> HeapGuest::stage(std::span<const PageNumber> written,
                                                            std::string_view state,
                                                            Reservation& reservation) {
-  if (state.size() != kStateBytes) return invalid("a state of {} bytes", state.size());
+  if (state.size() != state_.size()) return invalid("a state of {} bytes", state.size());
   auto staged = std::make_unique<Staged>(*this, written, state);
   if (!staged->charge(reservation)) return out_of_frames();
   return staged;

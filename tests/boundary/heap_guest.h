@@ -28,13 +28,14 @@ class HeapGuest final : public GuestInstance,
   static constexpr size_t kStateBytes = 3 << 20;
   using Bytes = std::array<std::byte, kPageBytes>;
 
-  HeapGuest(Hypervisor& host, const GuestSpec& spec);
+  HeapGuest(Hypervisor& host, const GuestSpec& spec, size_t state_bytes);
   ~HeapGuest() override { release_some(held_); }
 
   static HeapGuest& of(const Vm& vm) { return dynamic_cast<HeapGuest&>(vm.instance()); }
 
   // What its process does.
   void launch() { alive_ = true; }
+  void make_mortal() { mortal_ = true; }
   void notice_time();
   // Stores a value in a page and in its state, and replies. False if it cannot just now.
   bool write(PageNumber page, uint8_t value);
@@ -65,6 +66,7 @@ class HeapGuest final : public GuestInstance,
   bool booted() const override { return alive_; }
   int pid() const override { return 1; }
   void kill() override { alive_ = false; }
+  bool memory_outlives_process() const override { return !mortal_; }
   void ask_for_life(bool) override {}
   bool has_shown_life() const override { return alive_; }
   bool prepared() const override { return true; }
@@ -144,11 +146,12 @@ class HeapGuest final : public GuestInstance,
   Provenance provenance_{};
 
   bool alive_ = false;
+  bool mortal_ = false;
   RunState run_state_ = RunState::kPaused;
   Instant pauses_at_{};
   Instant lease_end_;
   Instant exit_at_ = kNever;
-  std::string state_ = std::string(kStateBytes, '\0');
+  std::string state_;
   uint64_t steps_ = 0;
 
   std::vector<Page> pages_;
@@ -167,13 +170,19 @@ class HeapGuest final : public GuestInstance,
 
 class HeapBackend final : public Backend {
  public:
+  explicit HeapBackend(size_t state_bytes) : state_bytes_(state_bytes) {}
+  HeapBackend() = default;
+
   Result<std::unique_ptr<GuestInstance>> create(Hypervisor& host, const GuestSpec& spec) override {
-    return std::make_unique<HeapGuest>(host, spec);
+    return std::make_unique<HeapGuest>(host, spec, state_bytes_);
   }
   Status launch(const std::shared_ptr<Vm>& vm) override {
     HeapGuest::of(*vm).launch();
     return ok();
   }
+
+ private:
+  size_t state_bytes_ = HeapGuest::kStateBytes;
 };
 
 }  // namespace caravan

@@ -82,7 +82,7 @@ class TransferTest : public testing::Test, public Environment {
     const wire::Header& header = message.header;
     if (header.has_map()) return note(receiver->install(header.map()), header.map().stamp());
     if (header.has_stale()) return note(receiver->forget(header.stale()), header.stale().stamp());
-    note(receiver->land(header.frames(), message.payload).status(), header.frames().stamp());
+    note(receiver->land(header.frames(), message.payload), header.frames().stamp());
   }
   void note(const Status& landing, uint32_t stamp) {
     ASSERT_TRUE(landing.ok() && landed.insert(stamp)) << landing;
@@ -205,6 +205,27 @@ TEST_F(TransferTest, AfterARollBackEveryWriteFaultsAgain) {
   receiver->unseal(kGuest);
   receiver->seal(kGuest);
   EXPECT_FALSE(lent.write(PageNumber{5}, 9));
+}
+
+TEST_F(TransferTest, AGroupIsRefusedIfTheIndexCouldNotNameItsTemplate) {
+  wire::Offer offer;
+  sender->describe(offer);
+  wire::Offer::Template& offered = *offer.add_templates();
+  offered.set_name("new");
+  offered.set_pages(1);
+  offered.set_mapped(std::string(1, 1));
+  TemplateIndex& index = to.store().templates();
+  const auto hold_up_to = [&](size_t count) {
+    while (index.entries().size() < count)
+      index.set_held(index.open({fmt::format("t{}", index.entries().size()), "d", 1}).value(),
+                     true);
+  };
+  hold_up_to(TemplateIndex::kMaxHeld);
+  EXPECT_TRUE(Receiver::validate(offer, to).ok());
+  EXPECT_TRUE(index.open({"new", "", 1}).has_value());
+  index.set_held(index.open({"other", "", 1}).value(), true);
+  hold_up_to(TemplateIndex::kMaxTemplates);
+  EXPECT_EQ(Receiver::validate(offer, to).code(), Code::kResourceExhausted);
 }
 
 }  // namespace

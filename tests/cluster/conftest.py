@@ -2,6 +2,8 @@
 
 import contextlib
 import itertools
+import os
+import shutil
 
 import pytest
 
@@ -11,6 +13,29 @@ pytest.register_assert_rewrite("harness")
 from harness import MODES, Cluster, Fleet, apply_herd, fetch, free_address, wait_until  # noqa: E402
 
 pytest_plugins = ["faults.tally"]
+
+FAILED = pytest.StashKey[bool]()
+
+
+def pytest_configure(config):
+    """Linux shares processors out by session, and each daemon has its own. So must each worker,
+    or all the tests and their commands together would get as much as one agent does."""
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
+def pytest_collection_modifyitems(items):
+    """The fault suite has the longest tests, so it goes first, and no worker is left with one."""
+    items.sort(key=lambda item: item.path.parent.name != "faults")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Only a test that has failed keeps its folder. Those of a whole run would take 20 GB."""
+    report = (yield).get_result()
+    item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
+    if call.when == "teardown" and not item.stash[FAILED] and "tmp_path" in item.funcargs:
+        shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
 
 
 @pytest.fixture

@@ -13,8 +13,11 @@ class Owners(dict):
     """The guest that each address was first seen to belong to."""
 
     def note(self, cluster):
-        for name, vm in cluster.vms().items():
+        """Returns the addresses that the guests have now."""
+        vms = cluster.vms()
+        for name, vm in vms.items():
             assert self.setdefault(vm["address"], name) == name, vm["address"]
+        return {vm["address"] for vm in vms.values()}
 
 
 def test_retries_never_give_a_guest_the_address_of_another(cluster):
@@ -25,11 +28,13 @@ def test_retries_never_give_a_guest_the_address_of_another(cluster):
     for _ in range(8):
         id = cluster.begin_slow_drain("--mode", "postcopy")
         cluster.wait_for_migration(id, lambda status: status["vms_lent"] == len(names))
-        owners.note(cluster)
+        # A busy machine can send a guest home for a moment.
+        wait_until(lambda: home.isdisjoint(owners.note(cluster)), "every guest to be seen away")
         cluster.cli("migration", "cancel", id)
         cluster.outcome(id)
 
-    assert len(owners) == 8 * len(names)
+    assert len(set(owners) - home) == 8 * len(names)
+    wait_until(lambda: not cluster.hosts["b"].followers(), "the copies to stop redirecting")
     with pytest.raises(redis.ConnectionError):
         GuestClient(min(set(owners) - home))("PING")
 
@@ -72,10 +77,10 @@ def test_an_earlier_agents_ports_rest_until_ten_minutes_after_its_redirects_can_
     a, _ = cluster.add_hosts("a", "b")
     apply_herd(cluster, count=1)
     a.kill_agent()
-    killed = time.time()
+    killed = time.clock_gettime(time.CLOCK_BOOTTIME)
     a.start()
     key = "/caravan/ports/" + a.address.split(":")[0]
     free_at = wait_until(
-        lambda: record_at(cluster, key, "records.Ports").get("free_at_unix_ms"), "the cooldown"
+        lambda: record_at(cluster, key, "records.Ports").get("free_at_ms"), "the cooldown"
     )
     assert int(free_at) / 1000 >= killed + 75 + 600

@@ -16,7 +16,6 @@ from harness.daemon import process_state
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it needs root, to act as other users")
 
 NOBODY = 65534
-STANDING_AT = 4096 + 84  # In a guest's region. Zero means that it is being created.
 
 
 def add_host(cluster, **options):
@@ -168,8 +167,8 @@ def test_an_agent_that_waits_for_its_turn_finds_the_vms_made_meanwhile(
 
 
 @contextlib.contextmanager
-def lookalike(vm, half_made, own_arena):
-    """A frozen guest with a copy of this one's region and no lock, as earlier versions left."""
+def lookalike(vm):
+    """A frozen guest with copies of this one's arena and region, and no lock."""
 
     def reopen(number):
         return os.open(f"/proc/{vm['pid']}/fd/{number}", os.O_RDWR)
@@ -181,9 +180,7 @@ def lookalike(vm, half_made, own_arena):
         os.close(original)
         return file
 
-    files = [(copy if own_arena else reopen)(number) for number in (3, 4)] + [copy(5)]
-    if half_made:
-        os.pwrite(files[2], bytes(4), STANDING_AT)
+    files = [copy(number) for number in (3, 4, 5)]
     with pretender(token_of(vm), [*files, *os.pipe()]) as started:
         yield started
 
@@ -214,21 +211,9 @@ def pretender(token, files=(), users=None):
         os.close(file)
 
 
-@pytest.mark.parametrize("own_arena", [False, True], ids=["same-name", "other-arena"])
-def test_a_stray_of_an_earlier_version_gives_way_to_the_real_vm(cluster, own_arena):
-    a = add_host(cluster)
-    keeper = create(cluster, "keeper")
-    with lookalike(create(cluster, "x"), half_made=True, own_arena=own_arena) as stray:
-        cluster.cli("vm", "delete", "x")
-        real = create(cluster, "x")
-        restart(a)
-        assert_intact(cluster, keeper, real)
-        assert stray.wait(60) == -signal.SIGKILL
-
-
 def test_vms_of_two_arenas_are_not_adopted_into_one(cluster):
     a = add_host(cluster)
-    with lookalike(create(cluster, "other"), half_made=False, own_arena=True):
+    with lookalike(create(cluster, "other")):
         cluster.cli("vm", "delete", "other")
         vm = create(cluster, "x")
         a.kill_agent()
@@ -267,7 +252,7 @@ def test_vms_are_found_when_both_copies_of_the_token_are_lost(cluster):
 
 
 @pytest.mark.parametrize("lost", ["file", "folder"])
-def test_so_are_those_of_a_host_whose_token_an_earlier_version_chose(cluster, lost):
+def test_so_are_those_of_a_host_whose_token_cannot_be_worked_out(cluster, lost):
     """The token of a folder that has since been moved stands in for a random one."""
     a = add_host(cluster)
     vm = create(cluster, "x")

@@ -61,7 +61,7 @@ BAD_COMMANDS = {
     "drain a --to b --bandwidth 0mbit": "--bandwidth",
     "drain a --to b --max-stall 50": "--max-stall",
     "drain a --to b --timeout -1s": "--timeout",
-    "migrate web-0": "--to",
+    "migrate web-0 --label a=b": "--label",
     "migrate --to b": "vms",
     "migrate web-0 --to a": "another host",
     "migrate web-0 nobody --to b": "nobody",

@@ -87,7 +87,7 @@ def test_a_state_folder_that_hangs_holds_up_no_drain_listing_or_stop(cluster):
     cluster.cli("template", "create", "web", "--host", "a", "--size", "1MiB")
     cluster.cli("vm", "create", "vm", "--host", "a", "--template", "web")
     for host in hosts:
-        for suffix in ("trails", "peers~", "up"):
+        for suffix in ("peers~", "up"):
             os.mkfifo(host.state_dir / "pipe")
             os.rename(host.state_dir / "pipe", host.state_dir / f"{host.name}.{suffix}")
 

@@ -13,22 +13,16 @@ import pytest
 from harness import BAD_INPUT, FAILED, REFUSED, GuestClient, apply_herd, fetch, free_address
 from harness import metrics, output_of, page_map, wait_until
 from harness.certificates import DAY_S, age
-from harness.etcd_guide import DocumentedEtcd
-from harness.intruder import API_CALLS, WireStream, api_channel, connect, data_address, etcdctl, put
+from harness.intruder import API_CALLS, WireStream, api_channel, connect, data_address, etcdctl
+from harness.registry import may_write
 
 SHORT_LIFE_S = 20
 VIEWERS_CALLS = {*"GetHost GetCensus CheckHost ListVms GetPageMap Survey WatchMigration".split()}
 
 
-@pytest.fixture
-def cluster(make_cluster):
-    return make_cluster(make_etcd=lambda cluster: DocumentedEtcd(cluster, ["only"]))
-
-
 def issue(cluster, role, name, *flags):
     """Gives the folder in which it was made."""
     folder = cluster.cli("certs", "issue", cluster.certs, f"--{role}", name, *flags)["certs"]
-    cluster.etcd.admit()
     return folder
 
 
@@ -62,9 +56,8 @@ def sleep_until(unix_s):
 
 def restart_etcd(cluster):
     """Every connection to it then has a new handshake."""
-    cluster.etcd.members.pop("only").close()
-    cluster.etcd.start_member("only", "existing")
-    cluster.etcd.wait_until_healthy()
+    cluster.etcd.kill()
+    cluster.etcd.start()
 
 
 def states(cluster):
@@ -127,12 +120,12 @@ def test_a_renewal_outlives_the_state_folder(cluster):
     assert round((expiry_s(a) - time.time()) / DAY_S) == 400
 
 
-def test_securing_etcd_puts_back_a_renewal_that_it_has_lost(cluster):
+def test_publishing_puts_back_a_renewal_that_it_has_lost(cluster):
     a = add_host(cluster, "a")
     a.kill_agent()
     cluster.cli("certs", "renew", "--host", "a", "--valid-for", "400d", expect=None)
     assert etcdctl(cluster, "operator", "del", "--prefix", "/caravan/certs/").returncode == 0
-    cluster.etcd.admit()
+    cluster.cli("certs", "publish")
     a.start()
     wait_until(lambda: round((expiry_s(a) - time.time()) / DAY_S) == 400, "the renewal")
 
@@ -140,9 +133,13 @@ def test_securing_etcd_puts_back_a_renewal_that_it_has_lost(cluster):
 def test_etcd_takes_its_renewal_without_a_restart(cluster):
     address = cluster.etcd.url.removeprefix("https://")
     cluster.cli("certs", "renew", "--etcd-members")
-    with connect(address, cluster.certs / "operator") as connection:
-        served = connection.getpeercert(binary_form=True)
-    assert served == ssl.PEM_cert_to_DER_cert((cluster.certs / "etcd.crt").read_text())
+    renewal = ssl.PEM_cert_to_DER_cert((cluster.certs / "etcd.crt").read_text())
+
+    def serves_it():
+        with connect(address, cluster.certs / "operator") as connection:
+            return connection.getpeercert(binary_form=True) == renewal
+
+    wait_until(serves_it, "the member to look at its files")
 
 
 def test_everybody_is_warned_of_a_certificate_that_is_due_until_it_is_renewed(cluster):
@@ -154,7 +151,8 @@ def test_everybody_is_warned_of_a_certificate_that_is_due_until_it_is_renewed(cl
         f"the certificate of {who} expires" for who in ("host 'a'", "operator 'operator'")
     )
     said = cluster.cli.run("host", "list").stderr
-    assert of_host in said and own in said and of_host in a.log()
+    assert of_host in said and own in said
+    a.wait_for_log(of_host)
     wait_until(lambda: of_host in str([e["what"] for e in cluster.cli("events")]), "its event")
     assert states(cluster)["a"] == states(cluster)["operator"] == "due"
 
@@ -214,14 +212,12 @@ def test_a_revoked_operator_is_refused_everywhere_for_good(cluster):
         assert "has been revoked" in refusal_of(open_channel)
     cluster.cli("host", "cordon", "a", "--certs", stolen, expect=FAILED)
     assert states(cluster)["ada"] == "revoked" and metrics(a.http)["revoked_certificates"] == 2
-    cluster.etcd.admit()
-    assert b"ada" not in etcdctl(cluster, "operator", "user", "list").stdout
     crl = ("-CRLfile", cluster.certs / "ca.crl", "-CAfile", cluster.certs / "ca.crt")
     output_of("openssl", "verify", "-crl_check", *crl, cluster.certs / "operator.crt")
 
     # The name can be given out again, and erasing the list from etcd brings nothing back.
     cluster.cli("host", "cordon", "a", "--certs", issue(cluster, "operator", "ada"))
-    assert etcdctl(cluster, identity, "get", "/caravan/").returncode != 0
+    assert not may_write(cluster, identity, "/caravan/labels/x")
     assert etcdctl(cluster, "operator", "del", "/caravan/certs/revoked").stdout == b"1\n"
     a.kill_agent()
     a.start()
@@ -233,9 +229,6 @@ def test_a_person_who_took_their_folder_away_is_not_forgotten(cluster):
     add_host(cluster, "a")
     folder = issue(cluster, "operator", "ada")
     theirs = shutil.move(folder, cluster.directory / "theirs")
-    # To etcd, that viewer would be the operator.
-    namesake = ("certs", "issue", cluster.certs, "--viewer", "ada")
-    assert "somebody else of that name" in cluster.cli.error(*namesake, expect=BAD_INPUT)
 
     (renewed,) = cluster.cli("certs", "renew", "--operator", "ada")["renewed"]
     shutil.move(renewed["file"], theirs / "operator.crt")
@@ -243,7 +236,7 @@ def test_a_person_who_took_their_folder_away_is_not_forgotten(cluster):
 
     cluster.cli("certs", "revoke", "--operator", "ada")
     assert states(cluster)["ada"] == "revoked"
-    assert b"ada" not in etcdctl(cluster, "operator", "user", "list").stdout
+    assert not may_write(cluster, theirs / "operator", "/caravan/labels/x")
 
 
 def test_a_renewal_that_an_agent_passes_over_is_not_said_to_be_in_force(cluster):
@@ -272,7 +265,7 @@ def test_a_revoked_host_is_shunned_and_returns_with_a_new_key(cluster):
     assert [host["state"] for host in cluster.cli("host", "list")] == ["ready", "unreachable"]
     assert b.show()["state"] == "unreachable"
     cluster.cli("drain", "a", "--to", "b", expect=(REFUSED, FAILED))
-    assert not put(cluster, "/caravan/certs/revoked", b"none", identity="host-a")
+    assert not may_write(cluster, "host-a", "/caravan/certs/revoked")
 
     issue(cluster, "host", "b")
     hand_over(cluster, "b")
@@ -282,7 +275,8 @@ def test_a_revoked_host_is_shunned_and_returns_with_a_new_key(cluster):
     assert b.show()["pid"] == pid and cluster.placement() == {("b", "running")}
     with contextlib.suppress(ssl.SSLError, ConnectionError):
         thief = WireStream(connect(data_address(cluster, "a"), stolen / "host-b"))
-        assert thief.greet("b") is None
+        assert "has been revoked" in thief.greet("b")
+        assert not list(thief.messages())
     wait_until(lambda: "host 'b' has been revoked" in a.log(), "a to say why")
 
 
@@ -299,7 +293,7 @@ def test_a_host_that_was_down_learns_of_a_revocation_before_it_answers(cluster):
 def test_without_etcd_a_revocation_says_so_and_can_be_copied(cluster):
     a = add_host(cluster, "a")
     issue(cluster, "operator", "ada")
-    cluster.etcd.members["only"].freeze()
+    cluster.etcd.freeze()
     said = cluster.cli.run("certs", "revoke", "--operator", "ada", expect=FAILED).stdout.decode()
     assert "have not been told" in said
     shutil.copy(cluster.certs / "ca.crl", cluster.directory / "certs-of-a")
@@ -316,7 +310,7 @@ def test_a_mistaken_order_changes_nothing(cluster):
         "revoke --operator operator": "would be shut out",
         "revoke --viewer noc --host typo": "no certificate to host 'typo'",
         "renew --viewer noc --operator typo": "no certificate of operator 'typo'",
-        f"issue {cluster.certs} --operator noc": "somebody else of that name",
+        f"issue {cluster.certs} --operator etcd": "the members'",
         f"issue {cluster.certs} --host a --valid-for 0s": "is not from 1s",
     }.items():
         assert complaint in cluster.cli.error("certs", *order.split(), expect=BAD_INPUT), order
@@ -339,7 +333,8 @@ def test_a_viewer_sees_everything_but_memory_and_changes_nothing(cluster):
     before = cluster.inventory()
     orders = f"""host cordon a, drain a --to b, drain a, migrate {vm} --to a, vm resume {vm},
         vm delete {vm}, vm dump {vm}, vm clone {vm} copy, template create t --host a --size 1MiB,
-        fleet roll --exec true, etcd secure, vm label {vm} a=b, rule create r --stay a=b"""
+        fleet roll --no-restart --exec true, etcd upgrade, vm label {vm} a=b,
+        rule create r --stay a=b"""
     for command in orders.split(","):
         assert "viewer 'noc'" in cluster.cli.error(*command.split(), *noc, expect=FAILED), command
     assert cluster.inventory() == before
@@ -348,4 +343,4 @@ def test_a_viewer_sees_everything_but_memory_and_changes_nothing(cluster):
     with api_channel(cluster, "a", identity) as channel:
         assert {call for call in API_CALLS if not refusal_of(channel, call)} == VIEWERS_CALLS
     for key in ("hosts/a/cordoned", "events/0", "roll/head", "certs/revoked"):
-        assert not put(cluster, f"/caravan/{key}", b"by noc", identity=identity)
+        assert not may_write(cluster, identity, f"/caravan/{key}")

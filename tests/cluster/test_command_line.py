@@ -3,6 +3,7 @@
 import os
 import pty
 import re
+import ssl
 import subprocess
 
 import pytest
@@ -109,13 +110,41 @@ def test_an_agents_flags_win_over_its_file(cluster, tmp_path):
     assert (host["memory_cap_bytes"], host["labels"]) == (16 << 20, {"site": "oslo"})
 
 
+def test_an_agents_file_is_read_as_people_write_it(cluster, tmp_path):
+    config = tmp_path / "agent.toml"
+    lines = [f'etcd = ["{cluster.etcd.url}"]', 'label.name = "old"', "label.rack = 7"]
+    config.write_text("\ufeff" + "\r\n".join(lines))
+    host = cluster.add_host("a", "16MB", flags=("--config", config)).show()
+    assert (host["memory_cap_bytes"], host["labels"]) == (16 << 20, {"name": "old", "rack": "7"})
+    assert cluster.cli("host", "list", "--etcd", f"{cluster.etcd.url}, {cluster.etcd.url}")
+
+
+def test_certificates_are_issued_for_several_at_once(tmp_path):
+    certs, cli = tmp_path / "certs", Cli()
+    cli("certs", "init", certs)
+    assert len(cli("certs", "issue", certs, "--host", "a", "b")["files"]) == 4
+    cli("certs", "issue", "--host", "c", "d", certs, "--viewer", "e", "f")
+    hosts = [each["name"] for each in cli("certs", "list", certs) if each["role"] == "host"]
+    assert hosts == ["a", "b", "c", "d"] and (certs / "viewer-f").is_dir()
+
+    long_name = ".".join(["member"] * 20)
+    cli("certs", "issue", certs, "--etcd-address", f"2001:db8::1, {long_name}")
+    assert long_name.encode() in ssl.PEM_cert_to_DER_cert((certs / "etcd.crt").read_text())
+
+
+def test_a_setting_is_not_taken_for_a_label(tmp_path):
+    config = tmp_path / "agent.toml"
+    config.write_text('[label]\nsite = "oslo"\nhttp = "127.0.0.1:7480"\n')
+    assert "'http' is a setting" in Cli().error("agent", "--config", config)
+
+
 @pytest.mark.parametrize(
     "line, complaint",
     [
         ('state-dir = "x"', "'state-dir' is not a key"),
         ('memory = "5000"', "try 8KiB"),
         ("memory = 4096", "a string in quotes"),
-        ("label.rack = 7", "a string in quotes"),
+        ("label.rack = 7.10", "a string in quotes"),
         ('insecure = "yes"', "true or false"),
         ("listen = ", "expected value"),
     ],

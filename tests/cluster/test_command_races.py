@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import DONE, FAILED, REFUSED, UNSETTLED, wait_until
-from harness.gate import Gate
+from harness.gate import Gate, host_call
 from harness.intruder import etcdctl
 
 EDITION = "/caravan/hosts/~provisos/edition"
@@ -200,7 +200,7 @@ def test_a_rule_stops_a_migration_whose_record_is_on_its_way(cluster, start, fir
         if not first_rule:
             cluster.cli("rule", "create", "db", "--apart", "role=db")
         before = edition(cluster)
-        gate.close_at(rb"/caravan/migrations/m-\w+/group")
+        gate.close_at(host_call("open_migration"))
         drain = start("drain", "c", "--to", "b")
         gate.wait_until_closed()
         rule = start("rule", "create", "pinned", "--stay", "role=db")
@@ -215,7 +215,7 @@ def test_a_label_that_forbids_nothing_fails_no_migration_whose_record_is_on_its_
         cluster.add_host("c", flags=("--etcd", gate.url))
         cluster.cli(*create("old", "c", "role=db"))
         cluster.cli("rule", "create", "db", "--apart", "role=db")
-        gate.close_at(rb"/caravan/migrations/m-\w+/group")
+        gate.close_at(host_call("open_migration"))
         drain = start("drain", "c", "--to", "b")
         gate.wait_until_closed()
         etcdctl(cluster, "operator", "put", EDITION, "as after a new label")

@@ -6,8 +6,10 @@ from harness.daemon import process_state
 
 
 def drain_until_some_have_moved(cluster):
-    id = cluster.begin_slow_drain("--commit", "each", bandwidth="20mbit")
+    """The drain then crawls, so that it outlasts whatever the test does next."""
+    id = cluster.begin_slow_drain("--commit", "each", bandwidth="8mbit")
     status = cluster.wait_for_migration(id, lambda status: len(status["committed_vms"]) >= 2)
+    cluster.cli("migration", "set", id, "--bandwidth", "1mbit")
     return id, status["committed_vms"]
 
 
@@ -59,6 +61,7 @@ def test_what_becomes_of_a_committed_vm_does_not_touch_those_that_follow(cluster
     id, (written, deleted, *_) = drain_until_some_have_moved(cluster)
     GuestClient(cluster.vms()[written]["address"])("SET", 0, "mine")
     cluster.cli("vm", "delete", deleted)
+    cluster.cli("migration", "set", id, "--bandwidth", "20mbit")
     assert cluster.outcome(id)["state"] == "committed"
 
     del before[deleted]

@@ -1,5 +1,6 @@
 """A host dies or freezes in the middle of a drain, while clients write."""
 
+import contextlib
 import socket
 import time
 
@@ -24,6 +25,14 @@ def answer_to(connection):
             return connection.recv(100)
         except ConnectionError:
             return b""
+
+
+def reach_on_loan(cluster, home):
+    """A connection that web-0 has answered away from home, if it is there just now."""
+    with contextlib.suppress(ConnectionError):
+        if (away := cluster.vms()["web-0"]["address"]) != home:
+            connection = send_ping(away)
+            return connection.recv(100) == b"+PONG\r\n" and connection
 
 
 @pytest.mark.parametrize("fault", ["kill", "freeze", "kill_agent", "freeze_agent"])
@@ -56,10 +65,7 @@ def test_a_lent_guest_serves_nothing_after_its_lease(cluster, herd, fault):
     b = cluster.hosts["b"]
     home = cluster.vms()["web-0"]["address"]
     id = cluster.begin_slow_drain("--mode", "postcopy", *NO_WAIT)
-    away = cluster.vms()["web-0"]["address"]
-    assert away != home
-    connection = send_ping(away)
-    assert connection.recv(100) == b"+PONG\r\n"
+    connection = wait_until(lambda: reach_on_loan(cluster, home), "the guest to answer on loan")
 
     getattr(b, fault)()
     wait_until(lambda: answer_to(send_ping(home)) == b"+PONG\r\n", "the guest to be back")

@@ -1,13 +1,13 @@
 """What the documents say to type works, and what they quote is what the program says.
 
-test_etcd.py runs docs/etcd.md, and test_package.py the installation in docs/operating.md.
+test_package.py runs the installation in docs/install.md.
 """
 
 import re
 
 import pytest
 from harness import BIN, PATH, ROOT, SCENARIOS, Cli, output_of
-from harness.documents import assert_understood, commands_by_heading
+from harness.documents import assert_understood, commands_by_heading, dead_links
 
 DOCUMENTS = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("*.md"))]
 DOCUMENTS += [f"docs/{path.name}" for path in sorted(ROOT.glob("docs/*.md"))]
@@ -32,9 +32,7 @@ def test_the_readmes_drain(tmp_path):
 
 
 def test_the_guides_drains(tmp_path):
-    guide = commands_by_heading("docs/operating.md")
-    headings = list(guide)[list(guide).index("A drain") :]
-    output = follow("".join(guide[heading] for heading in headings), tmp_path)
+    output = follow("".join(commands_by_heading("docs/drain.md").values()), tmp_path)
     assert "It fits" in output and "cancelled by" in output
     assert output.count("Committed: 40 VMs") == 2
 
@@ -61,12 +59,18 @@ def test_the_commands_that_a_document_mentions_exist(document):
         assert_understood(line)
 
 
+def test_every_link_into_the_guides_leads_somewhere():
+    documents = [*ROOT.glob("*.md"), ROOT / "tests/README.md", *ROOT.glob("journal/*.md")]
+    assert [link for link in dead_links(documents) if "docs/" in link] == []
+    assert dead_links(ROOT.glob("docs/*.md")) == []
+
+
 def test_the_guide_quotes_the_programs_own_words():
     sources = (
         path for path in ROOT.glob("src/**/*") if re.search(r"(?<!_test)\.(cc|h)$", path.name)
     )
     words = re.sub(r'"\s+"', "", "".join(path.read_text() for path in sources))
-    troubles = (ROOT / "docs/operating.md").read_text().partition("\n## Refusals\n")[2]
+    troubles = (ROOT / "docs/troubleshooting.md").read_text()
     quotes = re.findall(r"`([^`]*)`", "".join(re.findall(r"^\|[^|]*", troubles, re.M)))
     assert len(quotes) > 30
     patterns = {quote: '[^"]*'.join(map(re.escape, quote.split("…"))) for quote in quotes}

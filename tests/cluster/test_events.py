@@ -5,18 +5,11 @@ import signal
 
 import pytest
 from harness import BAD_INPUT, DONE, FAILED, REFUSED, wait_until
-from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import put
-
-
-@pytest.fixture
-def cluster(make_cluster):
-    return make_cluster(make_etcd=lambda cluster: DocumentedEtcd(cluster, ["only"]))
 
 
 def as_operator(cluster, name):
     folder = cluster.cli("certs", "issue", cluster.certs, "--operator", name)["certs"]
-    cluster.etcd.admit()
     return "--certs", folder
 
 
@@ -65,7 +58,7 @@ def test_a_roll_and_its_rules_are_told_of(cluster, fleet):
     cluster.cli("migrate", "oslo0-0", "--to", "oslo1", *ada, expect=REFUSED)
     cluster.cli("rule", "delete", "pinned", *ada)
     hook = 'test "$1" = oslo1 # secret'
-    cluster.cli("fleet", "roll", "--exec", hook, *ada, expect=FAILED)
+    cluster.cli("fleet", "roll", "--no-restart", "--exec", hook, *ada, expect=FAILED)
     cluster.cli("fleet", "accept", "oslo0", *ada)
     cluster.cli("fleet", "resume", *ada)
 
@@ -119,10 +112,10 @@ def test_a_follower_outlasts_etcd_and_gets_what_happened_meanwhile(cluster, herd
     ):
         id = cluster.begin_slow_drain("--timeout", "6s")
         wait_until(lambda: id in text.log() and id in as_json.log(), "the drain's event")
-        cluster.etcd.members.pop("only").close()
+        cluster.etcd.kill()
         wait_until(lambda: "still trying" in text.log(), "the follower to miss etcd")
         wait_until(lambda: "state=aborted" in cluster.hosts["b"].log(), "the drain to time out")
-        cluster.etcd.start_member("only", "existing")
+        cluster.etcd.start()
         wait_for(cluster, "a", "migration-aborted", "a", "b")
         wait_for(cluster, "b", "arrival-aborted", "b", "a")
         cluster.hosts["b"].kill_agent(signal.SIGTERM)

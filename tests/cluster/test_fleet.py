@@ -52,11 +52,11 @@ def test_twenty_hosts_are_rolled_though_a_host_and_the_runner_die(cluster, fleet
 def test_a_spare_that_an_earlier_roll_left_cordoned_is_a_spare_once_serviced(cluster, fleet):
     fleet.add_site("oslo", full=3, spares=1, memory=ROOMY)
     vms = sorted(cluster.vms())
-    cluster.cli("fleet", "roll", "--exec", "false", expect=FAILED)
+    cluster.cli("fleet", "roll", "--no-restart", "--exec", "false", expect=FAILED)
     cluster.cli("fleet", "cancel")
     assert len(fleet.hosts_that_are("cordoned")) == 1
     assert cluster.cli("fleet", "roll", "--dry-run")["vms_moved_again"] == 0
-    assert cluster.cli("fleet", "roll", "--exec", "true")["state"] == "done"
+    assert cluster.cli("fleet", "roll", "--no-restart", "--exec", "true")["state"] == "done"
     assert sorted(vm for move in cluster.cli("migration", "list") for vm in move["vms"]) == vms
     assert not fleet.hosts_that_are("cordoned")
 
@@ -72,7 +72,9 @@ def test_a_hook_that_was_cut_short_is_reported_and_not_run_again(cluster, fleet)
     # Its hook may still run, so it is the one host that may be out of service.
     assert cluster.cli("fleet", "resume", expect=FAILED)["state"] == "halted"
     assert fleet.hooked() == ["oslo1"]
-    cluster.cli("fleet", "roll", "--exec", fleet.hook, "--max-unavailable", 2, expect=FAILED)
+    cluster.cli(
+        "fleet", "roll", "--no-restart", "--exec", fleet.hook, "--max-unavailable", 2, expect=FAILED
+    )
     roll = cluster.cli("fleet", "resume", expect=FAILED)
     assert roll["state"] == "incomplete" and "cut short" in roll["hosts"][1]["reason"]
     assert fleet.steps() == {"oslo0": "done", "oslo1": "interrupted", "oslo2": "done"}
@@ -117,6 +119,7 @@ def test_a_roll_is_paused_resumed_and_cancelled(cluster, fleet):
     before = cluster.placement()
     held = fleet.hold("oslo2")
     fleet.roll("--bandwidth", "1mbit")
+    wait_until(fleet.hooked, "the spare's hook")
     cluster.cli("fleet", "pause")
     held.unlink()
     wait_until(lambda: fleet.steps()["oslo2"] == "done", "the spare to be serviced")
@@ -136,7 +139,9 @@ def test_a_roll_halts_when_too_many_hooks_fail(cluster, fleet):
     fleet.add_site("oslo", full=0, spares=4)
     fleet.add_site("lima", full=0, spares=1)
     flags = ("--selector", "site=oslo", "--max-failures", 1)
-    roll = cluster.cli("fleet", "roll", "--exec", "echo noise; exit 3", *flags, expect=FAILED)
+    roll = cluster.cli(
+        "fleet", "roll", "--no-restart", "--exec", "echo noise; exit 3", *flags, expect=FAILED
+    )
     assert roll["state"] == "halted"
     assert list(fleet.steps().values()) == ["failed", "failed", "pending", "pending"]
     assert fleet.hosts_that_are("cordoned") == {"oslo0", "oslo1"}
@@ -153,7 +158,7 @@ def test_ten_hosts_of_four_vms_are_that_again_afterwards(cluster, fleet, spares,
     assert plan["most_vms_before"] == plan["most_vms_after"] == 4
 
     with Writers(cluster, [name for name in cluster.vms() if name.endswith("-0")]) as writers:
-        cluster.cli(*roll, "--exec", fleet.hook)
+        cluster.cli(*roll, "--no-restart", "--exec", fleet.hook)
     writers.assert_nothing_lost()
     assert fleet.groups() == before and fleet.moves() == moves
     assert sorted(fleet.hooked()) == sorted(cluster.hosts)
@@ -163,11 +168,12 @@ def test_ten_hosts_of_four_vms_are_that_again_afterwards(cluster, fleet, spares,
 def test_doubled_up_vms_are_parted_though_every_runner_dies_in_a_move(cluster, fleet):
     fleet.add_site("oslo", full=2, spares=0, memory=ROOMY)
     before = fleet.groups()
-    runner = fleet.roll("--bandwidth", "3mbit")
+    runner = fleet.roll("--bandwidth", "1mbit")  # So that no move ends before its runner.
     seen = set()
     for _ in range(3):  # Two drains, and the refill.
-        seen.add(fleet.wait_for_drain(other_than=seen)["id"])
+        seen.add(id := fleet.wait_for_drain(other_than=seen)["id"])
         runner.kill()
+        cluster.cli("migration", "set", id, "--bandwidth", "3mbit")
         runner = fleet.start("resume")
     fleet.wait_for("done")
     assert fleet.groups() == before and fleet.moves() == {2: 6}
@@ -218,7 +224,7 @@ def test_a_roll_waits_for_its_window_and_its_runner_follows_new_flags(cluster, f
     wait_until(lambda: len(fleet.hooked()) == 3, "three hooks at once")
     roll = fleet.status()
     assert f":{first.pid}:" in roll["runner"]
-    assert "max_parallel was 1, and is now 3" in second.log()
+    second.wait_for_log("max_parallel was 1, and is now 3")
     migration = roll["options"]["migration"]
     assert (migration["mode"], migration["bandwidth_bits_per_s"]) == ("auto", 10**9)
     assert roll["options"]["retries"] == 7
@@ -252,7 +258,9 @@ def test_on_a_terminal_a_roll_shows_its_plan_and_asks(cluster, fleet):
 def test_each_line_names_its_host_and_a_failed_hooks_last_lines_are_kept(cluster, fleet):
     fleet.add_site("oslo", full=1, spares=1)
     hook = 'seq 30; test "$1" = oslo1 || { echo disk full >&2; exit 3; }'
-    lines = cluster.cli.run("fleet", "roll", "--exec", hook, expect=FAILED).stderr.splitlines()
+    lines = cluster.cli.run(
+        "fleet", "roll", "--no-restart", "--exec", hook, expect=FAILED
+    ).stderr.splitlines()
     roll = fleet.status()
     shape = rf"\d{{4}}-\d\d-\d\dT\d\d:\d\d:\d\dZ (\[\d/2\] (oslo\d|{roll['id']})[:|] .+)"
     said = [re.fullmatch(shape, line)[1] for line in lines]
@@ -267,7 +275,9 @@ def test_each_line_names_its_host_and_a_failed_hooks_last_lines_are_kept(cluster
 def test_a_hook_that_prints_outlives_its_runner(cluster, fleet):
     fleet.add_site("oslo", full=0, spares=1)
     held, ended = fleet.hold("oslo0"), cluster.directory / "ended"
-    runner = fleet.start("roll", "--exec", f"{fleet.hook}; echo still here && touch {ended}")
+    runner = fleet.start(
+        "roll", "--no-restart", "--exec", f"{fleet.hook}; echo still here && touch {ended}"
+    )
     wait_until(fleet.hooked, "the hook")
     runner.kill()
     held.unlink()

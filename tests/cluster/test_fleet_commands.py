@@ -2,7 +2,7 @@
 
 from harness import BAD_INPUT, DONE, FAILED, apply_herd, wait_until
 from harness.daemon import process_state
-from harness.gate import Gate
+from harness.gate import Gate, host_call
 
 
 def test_a_deletion_that_fails_deletes_nothing(cluster):
@@ -13,7 +13,7 @@ def test_a_deletion_that_fails_deletes_nothing(cluster):
         for name in "ab":
             cluster.cli("template", "create", "web", "--host", name, "--size", "1MiB")
             cluster.cli("vm", "create", f"on-{name}", "--host", name, "--template", "web")
-        gate.close_at(rb"/caravan/hosts/b/removals")
+        gate.close_at(host_call("tombstone_vms"))
         report = cluster.cli("vm", "delete", "on-a", "on-b", expect=DONE)
         assert report["may_still_run"] == ["on-b"]
         assert not cluster.vms() and a.copies() == 0
@@ -50,7 +50,7 @@ def test_a_dry_run_plans_the_roll_that_the_command_would_take_over(cluster, flee
     runner.interrupt()
     cluster.cli("host", "delete", "gone")
 
-    plan = cluster.cli("fleet", "roll", "--exec", fleet.hook, "--dry-run")
+    plan = cluster.cli("fleet", "roll", "--no-restart", "--exec", fleet.hook, "--dry-run")
     moves = [move for wave in plan["waves"] for move in wave["moves"]]
     (second,) = {"oslo0", "oslo1"} - {first}
     assert [(move["host"], move["destination"], move["refill"]) for move in moves] == [
@@ -85,7 +85,7 @@ def test_a_vm_whose_last_copy_has_left_a_destinations_quarantine_is_lost(cluster
         b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
         apply_herd(cluster, count=2)
         (b.directory / "won").touch()
-        gate.close_at(rb"/word/a\x12")
+        gate.close_at(host_call("give_word"))
         cluster.begin("drain", "a", "--to", "b")
         wait_until(lambda: process_state(b.pid) == "T", "b to commit")
         b.kill_agent()  # Or it would hear the word over the link.

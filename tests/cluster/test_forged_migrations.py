@@ -1,16 +1,20 @@
 """Whatever is made of a migration's keys, a new agent leaves no copy in doubt."""
 
-import contextlib
-from pathlib import Path
 
 import pytest
-from harness import GuestClient, wait_until
-from harness.gate import Gate
+from harness import GuestClient, Writers, wait_until
+from harness.gate import Gate, host_call
 from harness.intruder import put
 from test_forged_endings import drain_until, erase, hosts, uid_of, value_of, wait_for_quarantine
-from test_misled_hosts import put_record
 
 __all__ = ["hosts"]
+
+
+def put_record(cluster, id, source, destination, uid, name="web-0", epoch=1):
+    status = f'id: "{id}" source: "{source}" destination: "{destination}" vms: "{name}"'
+    vm = f'name: "{name}" host: "{source}" uid: {uid} epoch: {epoch}'
+    record = f"status {{ {status} }} vms {{ {vm} }}"
+    assert put(cluster, f"/caravan/migrations/{id}/record", record, "records.Migration")
 
 
 def test_a_copy_that_is_left_out_of_its_record_does_not_stay_in_doubt(cluster, hosts):
@@ -53,7 +57,7 @@ def test_so_it_can_if_the_record_goes_just_after_the_new_agent_has_read_it(clust
     b.kill_agent()
     with Gate(cluster) as gate:
         b.command += ["--etcd", gate.url]
-        gate.close_at(rb"/caravan/hosts/b/struck/")
+        gate.close_at(host_call("sync", b"web-0"))
         b.begin_start()
         gate.wait_until_closed()
         erase(cluster, f"migrations/{id}/record", f"migrations/{id}/group")
@@ -79,40 +83,17 @@ def test_a_record_does_not_choose_the_epoch_in_which_a_vm_comes_back(cluster, ho
     wait_for_quarantine(a)
 
 
-def threads_of(host, name):
-    count = 0
-    for task in Path(f"/proc/{host.pid}/task").iterdir():
-        with contextlib.suppress(OSError):  # A thread may end at any moment.
-            count += (task / "comm").read_text().strip() == name
-    return count
-
-
-def plant(cluster, id, waits=True):
-    """It says that `a` has given leave for a VM that it lacks, so `a` waits for the other end."""
-    status = f'id: "{id}" source: "a" destination: "h1" vms: "vm" state: COPYING'
-    group = 'vms { name: "vm" host: "a" uid: 1 epoch: 1 pages: 1 }'
-    keys = f"/caravan/migrations/{id}"
-    assert put(cluster, f"{keys}/record", f"status {{ {status} }} {group}", "records.Migration")
-    assert put(cluster, f"{keys}/group", b"0")
-    assert put(cluster, f"/caravan/open/a/{id}", b"-")
-    if not waits:
-        assert put(cluster, f"{keys}/outcome", b"abort")
-
-
-def test_forged_records_do_not_each_get_a_thread(cluster):
-    forgeries = 40
-    cluster.cli("certs", "issue", cluster.certs, "--host", "h1")
-    a = cluster.add_host("a")
-    a.kill_agent()
-    ids = [f"m-{number:012x}" for number in range(forgeries)]
-    cluster.each(lambda id: plant(cluster, id, waits=id != ids[0]), ids)
-    a.start()
-
-    def taken_up():
-        return [id for id in ids if f'migration={id} msg="was under way' in a.log()]
-
-    # One has ended, and so has made room for another.
-    wait_until(lambda: len(taken_up()) > 32 and threads_of(a, "outbound") >= 32, "the threads")
-    assert value_of(cluster, f"migrations/{ids[0]}/final")
-    assert len(taken_up()) == 33
-    assert threads_of(a, "outbound") < forgeries
+def test_the_abort_of_a_source_that_has_lost_its_copy_and_its_leave_ends_no_other(cluster, hosts):
+    a, b = hosts
+    with Writers(cluster, ["web-0"]) as writers:
+        id = drain_until(cluster, "proposing")
+        a.kill()
+        b.kill_agent()
+        erase(cluster, f"migrations/{id}/leave")  # As a snapshot from before the leave has it.
+        a.start()
+        wait_until(lambda: value_of(cluster, f"migrations/{id}/outcome"), "a to abort")
+        b.start()
+        wait_until(lambda: b.show()["vms_set_aside"] or not b.copies(), "b to settle its copy")
+        assert b.show()["vms_set_aside"] == ["web-0"]
+        cluster.cli("vm", "revive", "web-0", "--host", "b")
+    writers.assert_nothing_lost()

@@ -27,7 +27,7 @@ def arena(cluster):
 
     cluster.cli("template", "create", "t", "--host", "a", "--size", "28MiB", "--zero-fraction", 0)
     cluster.cli("vm", "create", "x", "--host", "a", "--template", "t", *idle(private=0))
-    id = cluster.begin_slow_drain("--mode", "precopy", bandwidth="48mbit")
+    id = cluster.begin_slow_drain("--mode", "precopy", bandwidth="12mbit")
     wait_until(lambda: size_of(path) > 84 * MIB, "frames to arrive")
     return path, id
 
@@ -40,7 +40,7 @@ def size_of(path):
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="each gap takes a system call")
 def test_memory_goes_back_at_a_gibibyte_a_second(cluster, arena):
     path, id = arena
-    cluster.cli("migration", "cancel", id, expect=None)
+    cluster.cli("migration", "cancel", id)
     # Each time errs on the slow side, so a busy machine cannot make this pass.
     top = size_of(path)
     began = asked_at = time.monotonic()

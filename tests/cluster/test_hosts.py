@@ -26,6 +26,7 @@ def test_a_listing_has_versions_even_of_hosts_that_are_down(cluster):
 @pytest.mark.parametrize("mode", ["precopy", "postcopy"])
 def test_a_moving_vm_counts_on_one_host(cluster, herd, mode):
     cluster.begin_slow_drain("--mode", mode)
+    wait_until(lambda: cluster.hosts["b"].copies() == len(herd), "the copies to be made")
     counts = [(host["vms"], host["vms_arriving"]) for host in cluster.cli("host", "list")]
     assert counts == [(len(herd), 0), (0, len(herd))]
     assert b"8 VMs arriving" in cluster.cli.run("host", "list").stdout
@@ -69,11 +70,26 @@ def test_a_host_retires_with_nothing_lost(cluster, herd):
     cluster.cli("vm", "create", "new", "--host", "b", "--template", "web")
 
 
+def test_a_deleted_host_returns_cordoned_and_no_roll_lifts_that(cluster):
+    hosts = cluster.add_hosts("a", "bad", "plain")[1:]
+    cluster.cli("host", "cordon", "bad", "--reason", "bad RAM")
+    for host in hosts:
+        host.kill_agent(signal.SIGTERM)
+        cluster.cli("host", "delete", host.name)
+        host.start()
+    cluster.cli("fleet", "roll")
+    assert [(host.show()["state"], host.show()["cordon_reason"]) for host in hosts] == [
+        ("cordoned", "bad RAM; it was deleted"),
+        ("cordoned", "it was deleted"),
+    ]
+    assert cluster.cli("host", "uncordon", "plain")["state"] == "ready"
+
+
 def test_a_roll_is_done_once_a_dead_host_is_deleted(cluster):
     cluster.add_hosts("a", "b", "dead")[2].kill()
     cluster.cli("host", "delete", "dead")  # While its sign of life is still there.
     apply_herd(cluster)
-    assert cluster.cli("fleet", "roll", "--exec", "true")["state"] == "done"
+    assert cluster.cli("fleet", "roll", "--no-restart", "--exec", "true")["state"] == "done"
 
 
 def test_a_roll_that_failed_on_a_dead_host_is_done_once_that_is_deleted(cluster):
@@ -109,9 +125,9 @@ def test_not_even_force_deletes_a_destination_whose_source_has_the_only_copies(c
     cluster.add_host("a")
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     herd = apply_herd(cluster)
-    (b.directory / "confirmed").touch()
+    has_confirmed = b.stop_at("confirmed")
     id = cluster.begin("drain", "a", "--to", "b")
-    wait_until(lambda: "fault point confirmed" in b.log(), "the commit")
+    has_confirmed()
     b.kill()
     assert f"a has yet to settle migration {id}" in refusal(cluster, "b", "--force")
 

@@ -34,7 +34,7 @@ def test_a_slowed_vm_goes_on_without_its_agent(cluster, agent):
     if agent != "frozen":
         a.kill_agent()
         a.start()
-    id = cluster.begin_slow_drain("--mode", "precopy", bandwidth="8mbit")
+    id = cluster.begin_slow_drain("--mode", "precopy", bandwidth="3mbit")  # It slows it for 8 s.
     cluster.wait_for_migration(id, lambda status: status["vms_throttled"])
     a.freeze_agent() if agent == "frozen" else a.kill_agent()
 
@@ -67,8 +67,9 @@ def test_a_dumped_vm_goes_on_without_its_agent(cluster, large, ending):
         a.freeze_agent() if ending == signal.SIGSTOP else a.kill_agent(ending)
         assert GuestClient(large["address"], timeout_s=30)("PING")
         a.thaw()
-        dump.communicate()
-        assert dump.returncode != DONE
+        rest, _ = dump.communicate()
+        whole = 1 + len(rest) == 128 * MIB
+        assert (dump.returncode == DONE) == whole == (ending == signal.SIGSTOP)
 
 
 def is_stopped(vm):
@@ -98,15 +99,13 @@ def test_a_vm_that_is_being_cloned_goes_on_without_its_agent(cluster, ending):
 
 def test_a_slow_reader_does_not_keep_a_dumped_vm_stopped(cluster, large):
     with command(cluster, "vm", "dump", large["name"]) as dump:
-        began = time.monotonic()
+        began, read = time.monotonic(), 0
         while time.monotonic() - began < 7:  # Steadily, and never all of it.
-            left = MIB
-            while left > 0 and (taken := len(dump.stdout.read(left))):
-                left -= taken
+            read += len(dump.stdout.read(MIB // 16))
+            assert GuestClient(large["address"])("PING")
             time.sleep(0.1)
-        _, errors = dump.communicate()
-        assert dump.returncode == FAILED and b"the dump is incomplete" in errors
-    assert GuestClient(large["address"])("PING")
+        rest, errors = dump.communicate()
+        assert (dump.returncode, read + len(rest)) == (DONE, 128 * MIB), errors
 
 
 def test_the_page_map_of_a_vm_that_goes_meanwhile_is_an_error(cluster):

@@ -14,7 +14,7 @@ from harness.daemon import PATIENCE_S
 from harness.gate import Gate
 from harness.intruder import etcdctl, record_at
 from test_templates import assert_gives_image, file_of, flip_bit, generate, host, image  # noqa
-from test_templates import make_vm, power_off, reboot, roll
+from test_templates import draft_of, make_vm, power_off, reboot, roll
 
 # flake8: noqa: F811 (the fixtures are imported)
 
@@ -33,7 +33,7 @@ def other(cluster, host):
 
 def spoil_file(host):
     """Only a reading of all of it shows the damage, and it cannot be written again."""
-    file_of(host, "web~draft").mkdir()
+    draft_of(file_of(host)).mkdir()
     flip_bit(file_of(host), MIB // 2)
 
 
@@ -48,7 +48,7 @@ def test_a_holder_whose_file_is_damaged_does_not_count(cluster, host, other):
     spoil_file(other)
     assert "last copy" in cluster.cli.error(*DELETE_ON_A, expect=FAILED)
     assert "not on disk" in cluster.cli.error("template", "copy", "web", "--to", "b", expect=FAILED)
-    file_of(other, "web~draft").rmdir()
+    draft_of(file_of(other)).rmdir()
     cluster.cli("template", "copy", "web", "--to", "b")
     cluster.cli(*DELETE_ON_A)
 
@@ -156,7 +156,7 @@ def test_a_silent_source_is_taken_at_its_last_word_about_its_files(cluster, host
         figures = record_at(cluster, "/caravan/hosts/a/figures", "api.Host")
         return "held" in figures and "on_disk" not in figures
 
-    file_of(host, "web~draft").mkdir()
+    draft_of(file_of(host)).mkdir()
     file_of(host).unlink()
     wait_until(published, "the host to say that the file is gone")
     report = drain_whose_source_falls_silent(cluster, host)
@@ -197,11 +197,10 @@ def test_a_roll_does_not_count_the_copy_of_a_dead_host(cluster, host, other):
 
 
 @pytest.mark.parametrize("forgotten", ["while its agent is down", "under its agent"])
-def test_a_template_in_memory_is_set_aside_once_its_name_means_other_bytes(
-    cluster, host, forgotten
-):
+def test_a_template_in_memory_is_untagged_once_its_name_means_other_bytes(cluster, host, forgotten):
     cluster.add_host("b")
     make_vm(cluster)  # Its process keeps the host's memory in existence.
+    file = file_of(host)
     if forgotten != "under its agent":
         host.kill_agent()
     keys = etcdctl(cluster, "operator", "get", "--prefix", "--keys-only", "/caravan/").stdout
@@ -217,4 +216,4 @@ def test_a_template_in_memory_is_set_aside_once_its_name_means_other_bytes(
     dumps = {cluster.cli.run("vm", "dump", f"on-{name}").stdout[MIB // 2 :] for name in "ab"}
     assert len(dumps) == 1
     assert any("other bytes" in each["problem"] for each in host.show()["templates"])
-    assert file_of(host, "web~refused").exists()
+    assert file.with_name(file.name + "~untagged").exists()

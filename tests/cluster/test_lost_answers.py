@@ -1,13 +1,15 @@
 """An order whose answer is lost leaves nothing behind, or else says that it may have."""
 
+import contextlib
 import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import FAILED, REFUSED, UNSETTLED, wait_until
-from harness.gate import Gate
+from harness.gate import Gate, host_call
 from harness.intruder import etcdctl
 from test_known_defects import field
+from test_last_agent import unmissed
 
 CREATION = ("vm", "create", "x", "--host", "a", "--template", "t")
 
@@ -32,7 +34,9 @@ def freeze_during(cluster, gate, host, request, *command, expect):
 def test_a_creation_whose_agent_falls_silent_says_that_it_may_be_made(cluster):
     with Gate(cluster) as gate:
         host = add_gated_host(cluster, gate)
-        said = freeze_during(cluster, gate, host, b"/caravan/vms/x", *CREATION, expect=FAILED)
+        said = freeze_during(
+            cluster, gate, host, host_call("check_names_free"), *CREATION, expect=FAILED
+        )
         assert re.search("host a does not answer.*may have carried out the order", said), said
 
 
@@ -50,14 +54,16 @@ def test_a_drain_whose_source_falls_silent_as_it_is_asked_is_unsettled(cluster):
         cluster.cli(*CREATION)
         cluster.add_host("b")
         drain = ("drain", "a", "--to", "b")
-        said = freeze_during(cluster, gate, host, b"/caravan/hosts/b/", *drain, expect=UNSETTLED)
+        said = freeze_during(
+            cluster, gate, host, host_call("find_host", b"\x01b"), *drain, expect=UNSETTLED
+        )
         assert "fell silent" in said
 
 
 def test_a_creation_whose_record_has_no_reply_leaves_no_lost_vm(cluster):
     with Gate(cluster) as gate:
         add_gated_host(cluster, gate)
-        gate.close_after(b"/caravan/vms-on/a/x")
+        gate.close_after(host_call("add_vms"))
         assert "did not answer" in cluster.cli.error(*CREATION, expect=FAILED)
         assert etcdctl(cluster, "operator", "get", "/caravan/vms/x").stdout
         gate.open()
@@ -70,7 +76,7 @@ def test_nor_if_its_agent_ends_before_etcd_is_back(cluster, reboots):
     with Gate(cluster) as gate:
         host = add_gated_host(cluster, gate)
         cluster.cli("vm", "create", "made", "--host", "a", "--template", "t")
-        gate.close_after(b"/caravan/vms-on/a/x")
+        gate.close_after(host_call("add_vms"))
         assert "did not answer" in cluster.cli.error(*CREATION, expect=FAILED)
         host.kill() if reboots else host.kill_agent()
         host.command[host.command.index(gate.url)] = cluster.etcd.url
@@ -114,11 +120,15 @@ def test_a_refusal_stands_though_its_source_could_not_record_it(cluster, closer,
         b = cluster.add_host("b", memory="1MiB")
         cluster.cli("template", "create", "large", "--host", "a", "--size", "4MiB")
         cluster.cli("vm", "create", "x", "--host", "a", "--template", "large")
-        if closer == "source":
-            b.kill_agent()
-        gate.close_at(rb"/caravan/migrations/m-\w+/" + held_up.encode())
-        refusal = cluster.cli("drain", "a", "--to", "b", expect=REFUSED)
+        gate.close_at(host_call("close_migration"))
+        # A drain to a host that has been missed is refused before it has a record.
+        with unmissed(cluster, b) if closer == "source" else contextlib.nullcontext():
+            refusal = cluster.cli("drain", "a", "--to", "b", expect=REFUSED)
         a.kill_agent()
+        if held_up == "final":  # As if a member had died between the two writes of that call.
+            etcdctl(
+                cluster, "operator", "put", f"/caravan/migrations/{refusal['id']}/outcome", "abort"
+            )
         if closer == "source":
             a.command[a.command.index(gate.url)] = cluster.etcd.url
             a.start()

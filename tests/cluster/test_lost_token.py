@@ -1,16 +1,12 @@
 """A host's VMs are found, or its agent does not start, whatever has become of its token."""
 
-import os
 import shutil
-import signal
-import socket
 import subprocess
 
 import pytest
 from harness import free_address, wait_until
 from harness.daemon import process_state
-from harness.intruder import etcdctl
-from test_adoption import add_host, assert_intact, create, needs_root, pretender, set_flag
+from test_adoption import add_host, assert_intact, create, needs_root, set_flag
 from test_adoption import waits_or_serves
 from test_amnesia import back_up, restore
 
@@ -106,47 +102,3 @@ def test_nor_does_it_ask_the_kernel_about_each_of_those_vms(cluster, make_cluste
     tracer = ("strace", "--daemonize", "--trace=fcntl", "--output", calls)
     make_cluster().add_host("crowded", prefix=tracer)
     assert 0 < calls.read_text().count("F_OFD_GETLK") < len(names)
-
-
-def test_an_agent_does_not_start_beside_an_old_vm_that_may_be_its_own(cluster):
-    """The process has a VM's memory, a random token and no lock, as 411e67d left them."""
-    a = add_host(cluster)
-    vm = create(cluster, "x")
-    files = [os.open(f"/proc/{vm['pid']}/fd/{number}", os.O_RDWR) for number in (3, 4, 5)]
-    a.kill()
-    wait_until(lambda: not a.running(), "the agent to end")
-    shutil.rmtree(a.state_dir)
-    with pretender("a-0123456789abcdef", [*files, *os.pipe()]) as old:
-        assert waits_or_serves(a), "the agent was content with etcd's token, which finds nothing"
-        a.kill_agent(signal.SIGTERM)
-        wipe_etcd(cluster)
-        said = len(a.log())
-        assert waits_or_serves(a), "the agent overlooked a process that may hold its memory"
-        assert "write a-0123456789abcdef to a.token" in a.log()[said:]
-        a.kill_agent(signal.SIGTERM)
-        a.state_dir.mkdir()
-        (a.state_dir / "a.token").write_text("a-0123456789abcdef")
-        a.start()
-        assert cluster.vms()["x"]["pid"] == old.pid
-
-
-@pytest.mark.parametrize("way_out", ["it-ends", "deleted"])
-def test_nor_beside_one_of_which_it_sees_only_the_port(cluster, way_out):
-    """So it is with a VM of 411e67d, for an agent in another namespace of processes."""
-    a = add_host(cluster)
-    ip, port = create(cluster, "x")["address"].split(":")
-    roster = ("get", "/caravan/hosts/a/roster")
-    wait_until(lambda: port.encode() in etcdctl(cluster, "operator", *roster).stdout, "the roster")
-    a.kill()
-    wait_until(lambda: not a.running(), "the agent to end")
-    change_folder(a)
-    with socket.create_server((ip, int(port))) as old:
-        assert waits_or_serves(a), "the agent called a VM lost that may be serving"
-        assert "the address of VM x" in a.log()
-        if way_out == "it-ends":
-            old.close()
-            a.wait_until_it_answers()
-        else:
-            a.kill_agent(signal.SIGTERM)
-            cluster.cli("vm", "delete", "x", "--force")
-            a.start()

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import termios
+from unittest.mock import ANY
 
 import pytest
 from harness import (
@@ -20,6 +21,7 @@ from harness import (
     snapshot,
     wait_until,
 )
+from harness.helm import Helm
 
 DRAIN = ("drain", "a", "--to", "b")
 PHASES = ("admitting", "copying", "lent", "auditing", "committing", "releasing")
@@ -34,7 +36,8 @@ def test_json_has_the_fields_of_the_interface(cluster, herd, mode):
     status = cluster.cli(*DRAIN, *mode)
     of_the_host = ("source_empty", "remaining_vms", "inbound_migrations", "lost_vms")
     assert [status.pop(field) for field in of_the_host] == [True, [], [], []]
-    assert cluster.cli("migration", "list") == [status] == [cluster.migration(status["id"])]
+    assert cluster.migration(status["id"]) == status
+    assert cluster.cli("migration", "list") == [status | {"timeline": ANY}]
     assert (status["state"], status["source"], status["destination"]) == ("committed", "a", "b")
     assert status["mode"] in (("precopy", "postcopy", "relay") if "auto" in mode else mode)
     assert (status["vms"], status["committed_vms"], status["reason"]) == (herd, herd, "")
@@ -96,8 +99,9 @@ def test_a_detached_drain_goes_on_within_its_bandwidth(cluster, herd, mode):
 def test_guests_that_outrun_the_link_are_slowed_until_precopy_ends(cluster):
     cluster.add_hosts("a", "b")
     apply_herd(cluster, count=4, writes_per_s=5000, zipf=0)
-    id = cluster.begin(*DRAIN, "--mode", "precopy", "--bandwidth", "50mbit")
-    cluster.wait_for_migration(id, lambda status: status["vms_throttled"] > 0)
+    with Helm(cluster) as helm:
+        id = cluster.begin(*DRAIN, "--mode", "precopy", "--bandwidth", "50mbit")
+        helm.wait_for(id, lambda status: status.vms_throttled > 0)
     assert cluster.outcome(id)["state"] == "committed"
     cluster.assert_no_leaks()
 
@@ -210,11 +214,17 @@ def test_a_lent_vm_is_described_where_it_executes(cluster):
     _, b = cluster.add_hosts("a", "b")
     apply_herd(cluster, writes_per_s=0)
     id = cluster.begin_slow_drain("--mode", "postcopy", bandwidth="4mbit")
-    assert cluster.migration(id)["state"] == "lent"
-    vm = cluster.cli("vm", "show", "web-0")
-    assert (vm["host"], vm["state"], os.getpgid(vm["pid"])) == ("a", "migrating", b.pid)
-    wait_until(lambda: cluster.vms()["web-0"]["steps"] > vm["steps"], "its steps to grow")
-    assert cluster.migration(id)["state"] == "lent"
+
+    def on_loan(vm):
+        """A stall of the machine brings it home for a moment."""
+        assert (vm["host"], vm["state"]) == ("a", "migrating")
+        return vm["pid"] in b.children() and cluster.migration(id)["state"] == "lent" and vm
+
+    shown = wait_until(lambda: on_loan(cluster.cli("vm", "show", "web-0")), "the loan")
+    wait_until(
+        lambda: (vm := on_loan(cluster.vms()["web-0"])) and vm["steps"] > shown["steps"],
+        "its steps to grow",
+    )
 
 
 def on_terminal(cluster, *words):
@@ -235,19 +245,27 @@ def read_until(terminal, pattern):
     return shown
 
 
+def hasten(cluster):
+    """Lets the one drain end, and returns its id."""
+    (status,) = cluster.cli("migration", "list")
+    return cluster.cli("migration", "set", status["id"], "--bandwidth", "50mbit")["id"]
+
+
 def test_progress_is_one_live_line_on_a_terminal(cluster, herd):
-    process, terminal = on_terminal(cluster, *DRAIN, "--mode", "precopy", "--bandwidth", "50mbit")
+    process, terminal = on_terminal(cluster, *DRAIN, "--mode", "precopy", "--bandwidth", "8mbit")
     with terminal:
-        shown = read_until(terminal, rb"stall.*\n").decode()
+        shown = read_until(terminal, rb"(\r\x1b\[Kcopying [^\r]* left [^\r]* MiB saved.*){4}")
+        hasten(cluster)
+        shown += read_until(terminal, rb"stall.*\n")
         assert process.wait() == 0
-    lines = shown.split("\r\x1b[K")[1:-1]
+    lines = shown.decode().split("\r\x1b[K")[1:-1]
     figures = r"copying .* MiB .*bit/s .* left .* MiB saved.*"
     assert sum(bool(re.fullmatch(figures, line)) for line in lines) > 3, lines
     assert not any("\n" in line for line in lines)
 
 
 def test_progress_is_plain_lines_elsewhere(cluster, herd):
-    done = cluster.cli.run(*DRAIN, "--mode", "precopy", "--bandwidth", "50mbit")
+    done = cluster.cli.run(*DRAIN, "--mode", "precopy", "--bandwidth", "20mbit")
     assert re.search(r"^copying", done.stderr, re.MULTILINE)
     assert not set("\r\x1b") & set(done.stderr)
     assert done.stdout.startswith(b"Committed")
@@ -255,11 +273,10 @@ def test_progress_is_plain_lines_elsewhere(cluster, herd):
 
 @pytest.mark.parametrize("ending", ["hang up", signal.SIGINT, signal.SIGKILL], ids=str)
 def test_closing_the_terminal_does_not_stop_a_drain(cluster, herd, ending):
-    process, terminal = on_terminal(cluster, *DRAIN, "--bandwidth", "50mbit")
+    process, terminal = on_terminal(cluster, *DRAIN, "--bandwidth", "2mbit")
     with terminal:
         read_until(terminal, rb"copying|lent")
         if ending != "hang up":
             process.send_signal(ending)
     assert process.wait() != 0
-    (status,) = cluster.cli("migration", "list")
-    assert cluster.outcome(status["id"])["state"] == "committed"
+    assert cluster.outcome(hasten(cluster))["state"] == "committed"

@@ -7,8 +7,9 @@ import subprocess
 from urllib.parse import quote
 
 import pytest
-from harness import BAD_INPUT, FAILED, MIB, PAGE, REFUSED, ROOT, Daemon, fetch
+from harness import BAD_INPUT, FAILED, MIB, PAGE, REFUSED, ROOT, Daemon, Etcd, fetch
 from harness import apply_herd, free_address, metrics, wait_until
+from harness.gate import Gate, host_call
 
 RULES = ROOT / "packaging/prometheus"
 DASHBOARD = ROOT / "packaging/grafana/caravan.json"
@@ -42,7 +43,7 @@ def names_in(text):
 
 def events(host):
     """Its log, which must be logfmt."""
-    lines = host.log().splitlines()
+    *lines, _unfinished = host.log().split("\n")
     return [dict(field.split("=", 1) for field in shlex.split(line)) for line in lines]
 
 
@@ -127,12 +128,15 @@ def test_prometheus_follows_a_roll(cluster, fleet, web, tmp_path):
 def test_every_metric_is_well_formed_and_documented(cluster, http, web):
     cluster.add_host("c", flags=("--label", "site=lima"))
     cluster.cli("fleet", "roll", "--selector", "site=lima")
+    cluster.cli("drain", "a", "--prepare", "--to", "c", "--bandwidth", "1gbit")
     cluster.begin_slow_drain()
     served = set()
-    for address in (http["a"], web.address):
-        _, text = fetch(address, "/metrics", Host="a.example")
-        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
-        served |= set(re.findall(r"# TYPE (\w+)", text))
+    member = free_address()
+    with Etcd(cluster.directory / "member", flags=("--http", member), insecure=True):
+        for address in (http["a"], web.address, member):
+            _, text = fetch(address, "/metrics", Host="a.example")
+            subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+            served |= set(re.findall(r"# TYPE (\w+)", text))
     assert served == names_in((ROOT / "docs/monitoring.md").read_text())
     assert served >= names_in((RULES / "alerts.yml").read_text())
 
@@ -199,6 +203,7 @@ def test_the_logs_say_who_did_what_to_which_migration(cluster, herd):
     assert (ending["started_by"], ending["reason"]) == ("ada", "cancelled by bob")
 
     a, b = cluster.hosts.values()
+    a.wait_for_log("action=cancel")
     deeds = [event for event in events(a) if event.get("operator") in ("ada", "bob")]
     assert [(d["operator"], d["action"], d["result"], d.get("migration")) for d in deeds] == [
         ("ada", "drain", "ok", id),
@@ -211,27 +216,32 @@ def test_the_logs_say_who_did_what_to_which_migration(cluster, herd):
 
 
 @pytest.mark.parametrize(
-    "point, figure", [("proposing", ("migrations_in_doubt", 1)), ("won", ("kept_copies", 8))]
+    "point, settling_call, name, value",
+    [
+        ("proposing", "retract", "migrations_in_doubt", 1),
+        ("won", "list_arrivals", "kept_copies", 8),
+    ],
 )
-def test_a_source_shows_what_a_dead_destination_left_unsettled(cluster, point, figure):
+def test_a_source_shows_what_a_dead_destination_left_unsettled(
+    cluster, point, settling_call, name, value
+):
     address = free_address()
-    cluster.add_host("a", flags=("--http", address))
-    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
-    apply_herd(cluster)
-    trap = b.directory / point
-    trap.touch()
-    id = cluster.begin("drain", "a", "--to", "b")
-    wait_until(lambda: not trap.exists(), f"b to get to '{point}'")
-    if point == "proposing":
-        cluster.etcd.freeze()
-    b.kill()
+    with Gate(cluster) as gate:
+        cluster.add_host("a", flags=("--http", address, "--etcd", gate.url))
+        b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+        apply_herd(cluster)
+        reached = b.stop_at(point)
+        gate.close_at(host_call(settling_call))
+        id = cluster.begin("drain", "a", "--to", "b")
+        reached()
+        b.kill()
 
-    name, value = figure
-    wait_until(lambda: metrics(address)[name] == value, f"{name} to be {value}")
-    cluster.etcd.thaw()
-    wait_until(lambda: metrics(address)[name] == 0, f"{name} to be 0")
-    assert cluster.outcome(id)["state"] == "aborted"
-    assert cluster.placement() == {("a", "running")}
+        wait_until(lambda: metrics(address)[name] == value, f"{name} to be {value}")
+        gate.wait_until_closed()
+        gate.open()
+        wait_until(lambda: metrics(address)[name] == 0, f"{name} to be 0")
+        assert cluster.outcome(id)["state"] == "aborted"
+        assert cluster.placement() == {("a", "running")}
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -10,7 +10,7 @@ import grpc
 import pytest
 from harness import FAILED, MIB, write_scenario
 from harness.daemon import PATIENCE_S
-from harness.gate import Gate
+from harness.gate import Gate, host_call
 from harness.intruder import api_channel
 from test_template_copies import holders
 
@@ -38,7 +38,7 @@ def failing_scenario(cluster):
     with Gate(cluster) as gate:
         cluster.add_host("a")
         cluster.add_host("b", memory="8MiB", flags=("--etcd", gate.url))
-        gate.close_at(b"/caravan/vms/child")
+        gate.close_at(host_call("check_names_free", b"child"))
         with subprocess.Popen(cluster.cli.command(*words), env=cluster.cli.environment) as command:
             try:
                 gate.wait_until_closed()
@@ -103,7 +103,7 @@ def test_a_drain_says_that_a_vm_is_being_created(cluster):
         cluster.cli("template", "create", "web", "--host", "a", "--size", "4MiB")
         with api_channel(cluster, "a", "operator") as channel:
             grpc.channel_ready_future(channel).result(PATIENCE_S)
-            gate.close_at(b"/caravan/vms-on/a/x")
+            gate.close_at(host_call("add_vms"))
             pool.submit(cluster.cli.run, *create("x", "a"), expect=None)
             gate.wait_until_closed()
             # A drain that names no destination is judged without etcd.

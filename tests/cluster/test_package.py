@@ -1,4 +1,4 @@
-"""The Debian package, its unit, and the installation that docs/operating.md describes."""
+"""The Debian package, its unit, and the installation that docs/install.md describes."""
 
 import os
 import re
@@ -7,9 +7,9 @@ import shutil
 import signal
 
 import pytest
-from harness import Cli, Daemon, GuestClient, Writers
+from harness import Cli, Daemon, Etcd, GuestClient, Writers
 from harness import apply_herd, free_address, output_of, wait_until
-from harness.documents import commands_by_heading
+from harness.documents import commands_by_heading, dead_links
 from harness.package import UNIT, build_package, service_of
 
 
@@ -31,12 +31,11 @@ def test_it_holds_what_it_should_and_passes_debians_checks(deb, unpacked):
     assert re.search(r"^Depends: .*libgrpc\+\+", control, re.M)
     assert (unpacked / "DEBIAN/conffiles").read_text().split() == [
         "/etc/caravan/agent.toml",
+        "/etc/caravan/etcd.toml",
         "/etc/caravan/operator.toml",
     ]
     for path in (
         "bash-completion/completions/caravan.bash",
-        "../libexec/caravan/etcd-guard",
-        "caravan/etcd-guard.conf",
         "caravan/examples/drain.py",
         "caravan/prometheus/alerts.yml",
         "caravan/proto/agent.proto",
@@ -44,12 +43,22 @@ def test_it_holds_what_it_should_and_passes_debians_checks(deb, unpacked):
         "doc/caravan/operating.md",
     ):
         assert (unpacked / "usr/share" / path).is_file()
+    assert dead_links(unpacked.glob("usr/share/**/*.md")) == []
+    assert "Upgrading from" in (unpacked / "usr/share/doc/caravan/releases.md").read_text()
     assert "try-restart" in (unpacked / "DEBIAN/postinst").read_text()
     output_of("lintian", "--allow-root", "--fail-on", "error,warning", deb)
 
-    unit = unpacked / UNIT
-    unit.write_text(unit.read_text().replace("=/usr/bin/", f"={unpacked}/usr/bin/"))
-    assert output_of("systemd-analyze", "verify", "--man=no", unit) == ""
+    for unit in (unpacked / UNIT, (unpacked / UNIT).with_name("caravan-etcd.service")):
+        unit.write_text(unit.read_text().replace("=/usr/bin/", f"={unpacked}/usr/bin/"))
+        assert output_of("systemd-analyze", "verify", "--man=no", unit) == ""
+
+
+def test_the_unit_keeps_an_agent_alive_and_lets_it_write_where_it_is_told_to(unpacked):
+    service = service_of(unpacked)
+    # An agent that alone holds a VM's memory waits, and VMs wait while there is no agent.
+    assert (service.get("TimeoutStopSec"), service["Restart"]) == ("infinity", "always")
+    # With `strict`, a store_file on a disk of its own would be read-only.
+    assert service["ProtectSystem"] == "full"
 
 
 def stop_as_systemd_would(agent, service):
@@ -111,14 +120,15 @@ export HOME=/root SYSTEMD_OFFLINE=1
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs root, for a mount namespace")
-def test_the_guides_installation_gives_an_unprivileged_agent(cluster, deb, unpacked):
-    guide = commands_by_heading("docs/operating.md")
-    steps = ("Installing", "Certificates and etcd", "Each host", "Each operator", "Upgrading")
+def test_the_guides_installation_gives_an_unprivileged_agent(make_cluster, deb, unpacked):
+    # The guide makes another authority than the one that this member would know.
+    cluster = make_cluster(make_etcd=lambda it: Etcd(it.directory / "etcd", insecure=True))
+    guide = commands_by_heading("docs/install.md") | commands_by_heading("docs/upgrade.md")
     service = service_of(unpacked)
     user = service["User"]
     script = f"""{SCRATCH_MACHINE}
         cd {deb.parent}
-        {"".join(guide[heading] for heading in steps)}
+        {"".join(guide.values())}
         systemctl is-enabled caravan-agent
         cp -r "$CERTS"/* {cluster.certs}
         install -d -o {user} /var/lib/{service["StateDirectory"]}

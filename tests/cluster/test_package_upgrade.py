@@ -10,7 +10,7 @@ PREINST = ROOT / "packaging/debian/caravan.preinst"
 
 
 def test_it_refuses_vms_of_another_layout():
-    header = (ROOT / "src/hypervisor/simulated/abi/control_block.h").read_text()
+    header = (ROOT / "src/hypervisor/process/abi/control_block.h").read_text()
     layout = int(re.search(r"kLayoutVersion = (\S+);", header)[1].replace("'", ""), 16)
     # This process stands for a VM of the user caravan, and is the only one that is looked at.
     script = PREINST.read_text().replace("/proc/[0-9]*/", f"/proc/{os.getpid()}/")
@@ -23,8 +23,3 @@ def test_it_refuses_vms_of_another_layout():
 
     assert installs_over(layout)
     assert not installs_over(layout - 3)
-
-
-def test_the_guide_has_etcd_admit_the_new_agent_first():
-    guide = (ROOT / "docs/operating.md").read_text().split("## Upgrading")[1]
-    assert guide.index("etcd secure") < guide.index("one host at a time")

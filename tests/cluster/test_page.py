@@ -1,12 +1,15 @@
 """The web page, in a real browser."""
 
 import json
+import os
+import signal
 import socket
 
 import pytest
 from harness import BAD_INPUT, REFUSED, SCENARIOS, apply_herd, fetch, free_address, metrics
 from harness import wait_until
 from harness.certificates import age
+from harness.helm import Helm
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.support.select import Select
@@ -47,17 +50,27 @@ def browser(tmp_path):
         options.add_argument(f"--{flag}")
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")
     options.add_argument(f"--user-data-dir={tmp_path / 'browser'}")
-    with webdriver.Chrome(service=Service("chromedriver"), options=options) as driver:
-        driver.set_window_size(1280, 900)
-        yield Browser(driver)
-        assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
+    # Selenium would pick a port and let go of it, and another test's connection could take it.
+    with socket.socket() as held:
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        held.bind(("127.0.0.1", 0))
+        service = Service("chromedriver", port=held.getsockname()[1])
+        with webdriver.Chrome(service=service, options=options) as driver:
+            driver.set_window_size(1280, 900)
+            yield Browser(driver)
+            assert [
+                entry for entry in driver.get_log("browser") if entry["source"] != "network"
+            ] == []
 
 
 def test_a_drain_is_shown_live_and_then_with_its_reason(cluster, web, browser):
     cluster.add_hosts("a", "b")
-    herd = apply_herd(cluster, size="8MiB")
-    # On a link of half this rate, nobody would be lent before the end.
-    id = cluster.begin_slow_drain("--mode", "relay", bandwidth="16mbit")
+    herd = apply_herd(cluster, size="8MiB", writes_per_s=0)  # So they are lent one after another.
+    id = cluster.begin_slow_drain("--mode", "relay")
+    with Helm(cluster) as helm:
+        helm.set_mbit(id, 16)
+        helm.wait_for(id, lambda status: any(vm.phase == vm.VERIFIED for vm in status.guests))
+        helm.set_mbit(id, 2)  # The others take over a minute.
     browser.open(web.address)
     browser.wait_for(".host", "0 VMs + 8")
     assert browser.texts(".stats dt + dd")[:2] == ["2", "8"]
@@ -124,6 +137,15 @@ def test_vms_in_quarantine_are_nowhere_said_to_have_moved(cluster, web, browser)
     browser.wait_for(".legend", "8 revived or discarded")
     assert metrics(address)['migrated_vms_total{role="source"}'] == 0
     assert endings() == [ending]
+
+
+def test_a_host_that_has_lost_a_vm_is_not_shown_as_merely_ready(cluster, web, browser):
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=1)
+    os.kill(cluster.vms()["web-0"]["pid"], signal.SIGKILL)
+    browser.open(web.address)
+    assert browser.wait_for(".host .notice.bad", "lost") == ["1 VM lost"]
+    browser.wait_for(".stats", "1 with VMs in trouble")
 
 
 def test_hosts_are_grouped_by_site(cluster, web, browser):
@@ -195,11 +217,15 @@ def test_a_thousand_hosts_are_tiles_that_can_be_searched(cluster, web, browser):
 
 def test_a_roll_shows_its_progress_but_not_its_hook(cluster, web, browser):
     cluster.add_hosts("a", "b", "c")
-    hook = 'while test "$1" != a && kill -0 $PPID; do sleep 0.1; done # secret'
-    roll = ("fleet", "roll", "--max-unavailable", 1, "--exec", hook)
+    # The second hook stays. A host that is slow to answer is put last, so that need not be b's.
+    first, second = cluster.directory / "first", cluster.directory / "second"
+    stay = f'ln -s "$1" {second}; while kill -0 $PPID; do sleep 0.1; done'
+    hook = f"mkdir {first} || {{ {stay}; }} # secret"
+    roll = ("fleet", "roll", "--max-unavailable", 1, "--no-restart", "--exec", hook)
     with cluster.cli.daemon(cluster.directory / "runner", *roll):
         browser.open(web.address)
-        browser.wait_for(".brief tr", "bservicing")
+        wait_until(second.is_symlink, "the second hook")
+        browser.wait_for(".brief tr", f"{second.readlink()}servicing")
         assert browser.texts(".bar + .legend li") == ["1 done", "1 servicing", "1 pending"]
         assert "secret" not in fetch(web.address, "/api/overview")[1]
 

@@ -1,7 +1,7 @@
 """Drains that name no destination, and what else keeps a large fleet manageable."""
 
 import pytest
-from harness import MIB, PAGE, REFUSED, apply_herd, wait_until, write_scenario
+from harness import FAILED, MIB, PAGE, REFUSED, apply_herd, wait_until, write_scenario
 
 STILL = {"writes_per_s": 0, "reads_per_s": 0}
 
@@ -68,6 +68,39 @@ def test_a_group_that_fits_nowhere_whole_is_split_along_its_sharing(cluster):
     cluster.assert_no_leaks()
 
 
+def add_growing_vms(cluster, *hosts):
+    """Each host gets 4 MiB of template, and four VMs with 6.4 MiB that could come to 16 MiB."""
+    cluster.cli("template", "create", "t", "--host", hosts[0], "--size", "4MiB")
+    for host in hosts:
+        for i in range(4):
+            still = ("--writes-per-s", 0, "--reads-per-s", 0)
+            cluster.cli("vm", "create", f"{host}{i}", "--host", host, "--template", "t", *still)
+
+
+def test_a_drain_leaves_room_for_growth_and_warns_of_a_tight_fit(cluster):
+    for name in "abc":
+        add(cluster, name, "18MiB")
+    add_growing_vms(cluster, "a", "b")
+
+    assert cluster.cli("drain", "a", "--to", "b", "--dry-run")["tight_fits"] == ["b"]
+    roomy = cluster.cli("drain", "a")
+    assert roomy["destination"] == "c" and "tight_fits" not in roomy
+    assert "a tight fit: b has" in cluster.cli.run("drain", "c").stderr
+    assert cluster.placement() == {("b", "running")}
+
+
+def test_a_split_is_preferred_to_a_tight_fit(cluster):
+    add(cluster, "a")
+    for name in "bc":
+        add(cluster, name, "11MiB")
+    add_growing_vms(cluster, "a")
+
+    plan = cluster.cli("drain", "a", "--dry-run")
+    assert plan["tight_fits"] and len(plan["split"]) == 2
+    done = cluster.cli("drain", "a", "--split")
+    assert len(done["groups"]) == 2 and "tight_fits" not in done
+
+
 def test_drains_that_race_each_find_a_host_of_their_own(cluster):
     sources = [f"full{i}" for i in range(4)]
     for number, name in enumerate(sources):
@@ -91,6 +124,24 @@ def test_a_lone_host_drains_only_if_it_is_empty(cluster):
     cluster.cli("vm", "delete", *cluster.vms())
     assert cluster.cli("drain", "a")["state"] == "committed"
     assert a.show()["state"] == "cordoned"
+
+
+def test_hosts_without_a_site_are_neighbours_only_if_no_host_has_one(cluster):
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=1)
+    assert cluster.cli("drain", "a", "--dry-run")["destination"] == "b"
+    add(cluster, "c")
+    assert "`site` label" in cluster.cli("drain", "a", expect=REFUSED)["reason"]
+    assert cluster.cli("drain", "a", "--to", "b")["state"] == "committed"
+
+
+def test_a_roll_that_can_service_no_host_fails_its_dry_run_and_names_whole_commands(cluster, fleet):
+    fleet.add_site("oslo", full=2, spares=0)
+    plan = cluster.cli.run("fleet", "roll", "--dry-run", expect=REFUSED).stdout.decode()
+    assert "can service no host" in plan and "about" not in plan
+    roll = cluster.cli("fleet", "roll", "--retries", 0, "--max-failures", 2, expect=FAILED)
+    for host in roll["hosts"]:
+        assert f"`caravan drain {host['name']} --to HOST`" in host["reason"]
 
 
 def test_lists_are_filtered(cluster):

@@ -61,7 +61,12 @@ def with_slower_growth(text):
     return re.sub(r"\[\[guests]]\n(.+\n)+", slowed, text)
 
 
-@pytest.mark.parametrize("scenario", sorted(SCENARIOS.glob("*.toml")), ids=lambda path: path.stem)
+# These are too large to run in every way. test_deadline.py runs each once.
+LARGE = ("counters", "dense", "sandboxes")
+USUAL = [path for path in sorted(SCENARIOS.glob("*.toml")) if path.stem not in LARGE]
+
+
+@pytest.mark.parametrize("scenario", USUAL, ids=lambda path: path.stem)
 def test_each_scenario_ends_as_it_expects(scenario, way, tmp_path):
     """A small scale shrinks the room to spare, but not the rate of growth. So a group that must
     commit would race the machine, and it moves twice: with all its growth, and within its cap.
@@ -96,9 +101,17 @@ def test_the_customers_drain_does_not_fit_without_sharing():
     assert (result["state"], result["seed"]) == ("refused", 5)
 
 
+def runs_from(folder, pid):
+    """A busy machine soon gives the number to another program."""
+    try:
+        return Path(f"/proc/{pid}/exe").readlink().parent == folder.resolve()
+    except OSError:
+        return False
+
+
 @pytest.mark.sanitize
 def test_an_ordinary_user_brings_a_cluster_up_and_down(ordinary):
-    cli, _ = ordinary
+    cli, folder = ordinary
     up = cli("up", "--hosts", 2, "--memory", "64MiB")
     hosts, page = up["hosts"], up["page"].split("/")[2]
     assert page.startswith("127.0.0.1:") and '"h2"' in fetch(page, "/api/overview")[1]
@@ -110,10 +123,10 @@ def test_an_ordinary_user_brings_a_cluster_up_and_down(ordinary):
     cli("vm", "create", "web-0", "--host", "h1", "--template", "web", "--writes-per-s", 50)
     assert cli("drain", "h1")["destination"] == "h2"
     processes = [entry["pid"] for entry in (*hosts, cli("vm", "show", "web-0"))]
+    assert all(runs_from(folder, pid) for pid in processes)
 
     cli("down")
-    for pid in processes:
-        assert not Path(f"/proc/{pid}/exe").exists()
+    assert not any(runs_from(folder, pid) for pid in processes)
     assert "caravan up" in cli.error("host", "list")
     assert fetch(page, "/")[0] is None
 

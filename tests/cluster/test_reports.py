@@ -7,10 +7,11 @@ import subprocess
 
 import pytest
 from harness import ABORTED, DONE, FAILED, PAGE, UNSETTLED, apply_herd, wait_until
-from harness.cluster import Etcd
+from harness.gate import Gate, host_call
+from harness.helm import Helm
+from harness.quota import fill, nearly_fill, small_etcd
 
 DRAIN = ("drain", "a", "--to", "b")
-SMALL_QUOTA = "--quota-backend-bytes=4000000"
 WARNING = "a may hold the only copies of the VMs, and must not be switched off"
 
 
@@ -21,13 +22,6 @@ def hosts(cluster):
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     apply_herd(cluster)
     return a, b
-
-
-def stop_at(host, point):
-    """Returns a function that waits until the host has stopped there."""
-    file = host.directory / point
-    file.touch()
-    return lambda: wait_until(lambda: not file.exists(), f"{host.name} to reach {point}")
 
 
 def in_background(cluster, *words):
@@ -48,24 +42,31 @@ def owned_by(cluster, host):
     return sorted(name for name, vm in cluster.vms().items() if vm["host"] == host)
 
 
-def test_a_drain_whose_destination_dies_as_it_wins_does_not_exit_0(cluster, hosts):
-    a, b = hosts
-    stop_at(b, "won")
-    _, result = in_background(cluster, *DRAIN)
-    wait_until(lambda: "fault point won" in b.log(), "the commit")
-    b.kill()
-    code, status = result()
-    assert (code, status["state"], status["committed_vms"]) == (UNSETTLED, "unconfirmed", [])
-    assert not status["source_empty"]
-    assert cluster.outcome(status["id"])["state"] == "aborted"
-    assert cluster.placement() == {("a", "running")}
+def test_a_drain_whose_destination_dies_as_it_wins_does_not_exit_0(cluster):
+    with Gate(cluster) as gate:
+        cluster.add_host("a", flags=("--etcd", gate.url))
+        b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+        apply_herd(cluster)
+        reached = b.stop_at("won")
+        # The source would take the VMs back only half a second after the command has given up.
+        gate.close_at(host_call("list_arrivals"))
+        _, result = in_background(cluster, *DRAIN)
+        reached()
+        b.kill()
+        code, status = result()
+        assert (code, status["state"], status["committed_vms"]) == (UNSETTLED, "unconfirmed", [])
+        assert not status["source_empty"]
+        gate.wait_until_closed()
+        gate.open()
+        assert cluster.outcome(status["id"])["state"] == "aborted"
+        assert cluster.placement() == {("a", "running")}
 
 
 def test_without_the_source_a_commit_is_unconfirmed_until_the_destination_has_its_say(
     cluster, hosts
 ):
     a, b = hosts
-    reached = stop_at(b, "won")
+    reached = b.stop_at("won")
     id = cluster.begin(*DRAIN)
     reached()
     a.kill_agent()
@@ -94,7 +95,7 @@ def test_without_the_source_a_commit_is_unconfirmed_until_the_destination_has_it
 
 def test_a_commit_that_both_hosts_die_with_is_not_called_committed(cluster, hosts):
     a, b = hosts
-    reached = stop_at(b, "won")
+    reached = b.stop_at("won")
     id = cluster.begin(*DRAIN)
     reached()
     a.kill()
@@ -111,7 +112,7 @@ def test_a_commit_that_both_hosts_die_with_is_not_called_committed(cluster, host
 @pytest.mark.parametrize("commit", ["group", "each"])
 def test_copies_are_kept_if_the_destination_dies_with_its_confirmation(cluster, hosts, commit):
     a, b = hosts
-    reached = stop_at(b, "confirmed")
+    reached = b.stop_at("confirmed")
     _, result = in_background(cluster, *DRAIN, "--commit", commit)
     reached()
     b.kill()
@@ -133,15 +134,33 @@ def test_copies_are_kept_if_the_destination_dies_with_its_confirmation(cluster, 
     assert cluster.cli.run("migration", "watch", status["id"], expect=None).returncode != DONE
 
 
+def test_a_late_word_does_not_hide_a_vm_that_a_silent_source_has_revived(cluster, hosts):
+    a, b = hosts
+    reached = b.stop_at("confirmed")
+    id = cluster.begin(*DRAIN)
+    reached()
+    cancel = ("migration", "cancel", id)  # It does nothing while the source still counts on b.
+    wait_until(lambda: cluster.cli(*cancel, expect=None)["quarantined_vms"], "a quarantine")
+    cluster.cli("vm", "revive", "web-0", "--host", "a", "--force")
+    a.kill_agent()
+    b.thaw()
+    status = cluster.wait_for_migration(id, lambda status: status["committed_vms"])
+    assert status["resolved_vms"] == ["web-0"]
+    assert cluster.vms()["web-0"]["host"] == "a"
+    assert cluster.cli.run("migration", "watch", id, expect=None).returncode != DONE
+
+
 def test_a_silent_source_is_not_called_empty_once_its_destination_has_died(cluster, hosts):
     a, b = hosts
-    reached = stop_at(b, "confirmed")
-    command, result = in_background(cluster, *DRAIN)
-    reached()
+    command, result = in_background(cluster, *DRAIN, "--bandwidth", "2mbit")
+    id = wait_until(lambda: cluster.cli("migration", "list"), "the drain")[0]["id"]
+    cluster.wait_for_migration(id, lambda status: status["wire_bytes"] > 128 * 1024)
+    reached = b.stop_at("confirmed", also=[a, command])
+    with Helm(cluster) as helm:
+        helm.order_mbit(id, 0)
+        reached()
     a.freeze()
-    command.send_signal(signal.SIGSTOP)
     b.thaw()
-    id = cluster.cli("migration", "list")[-1]["id"]
     cluster.wait_for_migration(id, lambda status: status["state"] == "committed")
     b.kill()
     command.send_signal(signal.SIGCONT)
@@ -152,7 +171,7 @@ def test_a_silent_source_is_not_called_empty_once_its_destination_has_died(clust
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_cancel_ends_the_wait_for_a_destination_that_is_gone_for_good(cluster, hosts, restarts):
     a, b = hosts
-    reached = stop_at(b, "confirmed")
+    reached = b.stop_at("confirmed")
     id = cluster.begin(*DRAIN)
     reached()
     if restarts:
@@ -171,7 +190,7 @@ def test_a_cancel_ends_the_wait_for_a_destination_that_is_gone_for_good(cluster,
 
 def test_copies_are_freed_once_a_restarted_destination_has_answered_for_its_vms(cluster, hosts):
     a, b = hosts
-    reached = stop_at(b, "confirmed")
+    reached = b.stop_at("confirmed")
     id = cluster.begin(*DRAIN)
     reached()
     b.kill_agent()
@@ -184,7 +203,7 @@ def test_copies_are_freed_once_a_restarted_destination_has_answered_for_its_vms(
 
 def test_a_restarted_source_claims_no_figure_that_it_does_not_know(cluster, hosts):
     a, b = hosts
-    reached = stop_at(b, "confirmed")
+    reached = b.stop_at("confirmed")
     id = cluster.begin(*DRAIN)
     reached()
     a.kill_agent()
@@ -211,21 +230,23 @@ def test_a_source_that_is_stopped_records_the_end_that_it_has_reported(cluster):
     assert state == "aborted"
 
 
-def rounds_won(host):
-    return host.log().count("etcd says commit")
+def last_round_won(host):
+    """Its id. A stall of the machine can abort a round, so the rounds cannot just be counted."""
+    return re.findall(r"migration=(\S+) .*etcd says commit", host.log())[-1]
 
 
 def test_rounds_are_reported_without_the_source(cluster, hosts):
     a, b = hosts
-    id = cluster.begin_slow_drain("--commit", "each", bandwidth="20mbit")
-    cluster.wait_for_migration(id, lambda status: len(status["committed_vms"]) >= 2)
-    reached = stop_at(b, "confirmed")
+    with Helm(cluster) as helm:
+        id = cluster.begin(*DRAIN, "--commit", "each", "--bandwidth", "20mbit")
+        helm.wait_for(id, lambda status: len(status.committed_vms) >= 2)
+        reached = b.stop_at("confirmed")
     reached()
     a.kill_agent()
     b.kill_agent()
     moved = owned_by(cluster, "b")
     # The last round has its list of arrivals, but no host has said that it runs those VMs.
-    status, last_round = cluster.migration(id), cluster.migration(f"{id}.{rounds_won(b)}")
+    status, last_round = cluster.migration(id), cluster.migration(last_round_won(b))
     assert len(moved) > 2 and status["state"] == "unconfirmed"
     assert sorted(status["committed_vms"] + last_round["vms"]) == moved
     b.start()
@@ -251,7 +272,7 @@ def test_an_interrupted_wait_settles_nothing(cluster, herd):
 
 def test_a_drain_that_is_in_doubt_does_not_outwait_its_timeout(cluster, hosts):
     a, b = hosts
-    reached = stop_at(b, "proposing")
+    reached = b.stop_at("proposing", also=[cluster.etcd])
     _, result = in_background(cluster, *DRAIN, "--timeout", "5s")
     reached()
     cluster.etcd.freeze()
@@ -264,17 +285,16 @@ def test_a_drain_that_is_in_doubt_does_not_outwait_its_timeout(cluster, hosts):
 
 def test_no_leave_is_given_while_etcd_refuses_writes(make_cluster):
     """At its quota etcd still answers reads, but could record no outcome."""
-    cluster = make_cluster(make_etcd=lambda it: Etcd(it.directory / "etcd", flags=[SMALL_QUOTA]))
+    cluster = make_cluster(make_etcd=small_etcd)
     a = cluster.add_host("a")
     b = cluster.add_host("b")
     apply_herd(cluster)
-    id = cluster.begin_slow_drain("--mode", "postcopy", bandwidth="30mbit")
+    nearly_fill(cluster)
+    id = cluster.begin_slow_drain("--mode", "postcopy", bandwidth="4mbit")
     cluster.wait_for_migration(id, lambda status: status["state"] == "lent")
-    put = ("etcdctl", "--endpoints", cluster.etcd.url, "put", "padding")
-    wait_until(
-        lambda: subprocess.run(put, input=b"x" * 10**6, capture_output=True).returncode,
-        "etcd to be full",
-    )
+    fill(cluster)
+    with Helm(cluster) as helm:
+        helm.set_mbit(id, 30)
     refused = re.compile(f"migration={id} .*space exceeded")
     wait_until(lambda: refused.search(a.log() + b.log()), "the migration to need a write")
     b.kill()

@@ -1,17 +1,14 @@
 """What `vm revive` heeds and advises, and what a revival leaves behind."""
 
 import mmap
-import shutil
 
 import pytest
 import test_second_copies
 from harness import FAILED, apply_herd, wait_until
-from harness.daemon import process_state
+from harness.clients import BROKEN, GuestClient
+from harness.intruder import put
 from test_amnesia import create, restore, start_agents
-from test_forced_deletions import outlive, plant
 from test_forged_endings import restart, uid_of, value_of
-from test_known_defects import known_defect, promise
-from test_misled_hosts import signed_by
 from test_second_copies import (
     commit_unseen_by_a,
     drain_until,
@@ -29,31 +26,30 @@ def test_a_revival_holds_though_its_host_has_been_revoked_since(cluster, hosts, 
     restore(cluster)
     a.start()
     cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    cluster.cli("vm", "delete", vm)
+    cluster.cli("vm", "delete", vm, "--force")
     cluster.cli("certs", "revoke", "--host", "a")
     b.start()
     assert b.show()["vms_set_aside"] == [vm]
     assert not cluster.vms()
 
 
-def test_and_though_the_certificate_that_signed_it_has_expired(cluster, hosts, vm, tmp_path):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_late_word_leaves_a_revived_vm_in_the_report(cluster, hosts, restarts):
+    """P9: exit code 0 would say that `a` may be switched off."""
     a, b = hosts
-    uid = uid_of(cluster, vm)
-    commit_unseen_by_a(cluster, hosts)
-    restore(cluster)
-    a.start()
-    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    cluster.cli("vm", "delete", vm)
-    # The same mark, as a certificate that has since been renewed would have signed it.
-    key, folder = f"vms-on/~/{uid}", shutil.copytree(cluster.certs, tmp_path / "authority")
-    epoch = int(value_of(cluster, key).split()[0])
-    issued = cluster.cli("certs", "issue", folder, "--host", "a", "--valid-for", "2s")
-    signature = signed_by(folder / "host-a", f"revival from  at {epoch} {uid} {vm}")
-    plant(cluster, f"/caravan/{key}", f"{epoch} a ".encode() + signature)
-    outlive(issued)
-    b.start()
-    assert b.show()["vms_set_aside"] == [vm]
-    assert not cluster.vms()
+    apply_herd(cluster, count=2)
+    id = drain_until(cluster, "confirmed")
+    give_up_on_b(cluster, id)
+    cluster.cli("vm", "revive", "web-0", "--host", "a", "--force")
+    if restarts:
+        a.kill_agent()
+        a.start()
+    b.thaw()
+    cluster.wait_for_migration(id, lambda status: status["state"] == "committed")
+    wait_until(lambda: not a.show()["vms_set_aside"], "b's word to end the other's quarantine")
+    assert cluster.vms()["web-0"]["host"] == "a"
+    wait_until(lambda: value_of(cluster, f"migrations/{id}/final"), "the record to close")
+    assert cluster.cli("migration", "watch", id, expect=FAILED)["resolved_vms"] == ["web-0"]
 
 
 def revive_one_of_two(cluster, hosts, published=False):
@@ -98,7 +94,7 @@ def test_that_copy_stops_though_an_earlier_release_has_left_the_vm_to_it(cluster
     inherited = value_of(cluster, "vms/web-0")[:-1] + b"\x12\x01b"  # The last host counts.
     delete_a(cluster)
     for key in ("vms/web-0", "vms-on/b/web-0"):
-        plant(cluster, f"/caravan/{key}", inherited)
+        put(cluster, f"/caravan/{key}", inherited)
     b.thaw()
     wait_for_quarantine(b, "web-0")
     cluster.cli("vm", "revive", "web-0", "--host", "b", "--force")
@@ -109,8 +105,7 @@ def test_that_copy_stops_though_an_earlier_release_has_left_the_vm_to_it(cluster
 def plant_tombstone(cluster, host, vm, epoch):
     """What the deletion of another copy has left there."""
     uid = uid_of(cluster, vm)
-    signature = signed_by(cluster.certs / "operator", f"tombstone {host} {uid} {vm} {epoch}")
-    plant(cluster, f"/caravan/hosts/{host}/struck/{uid}", f"{vm}\n{epoch}\n".encode() + signature)
+    put(cluster, f"/caravan/hosts/{host}/struck/{uid}", f"{vm}\n{epoch}".encode())
 
 
 @pytest.mark.parametrize("epoch", [2, 10**15], ids=["same-epoch", "later-epoch"])
@@ -155,11 +150,8 @@ def test_a_revival_keeps_vms_apart(cluster, hosts, vm):
     create(cluster, "other", "a")
     label_apart(cluster, vm, "other")
     assert "rule databases" in cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
-    # b had leave and has no copy now, so nothing shows that the VM has not moved on.
     forced = ("vm", "revive", vm, "--host", "a", "--force")
     assert "rule databases" in cluster.cli.error(*forced, expect=FAILED)
-    unforced = ("vm", "revive", vm, "--host", "a", "--ignore-rules")
-    assert "--force" in cluster.cli.error(*unforced, expect=FAILED)
     cluster.cli(*forced, "--ignore-rules")
 
 
@@ -204,9 +196,9 @@ def test_nor_one_whose_place_has_been_kept_for_it(cluster, hosts, vm):
     _, b = hosts
     create(cluster, "other", "a")
     label_apart(cluster, vm, "other")
-    (b.directory / "confirmed").touch()
+    reached = b.stop_at("confirmed")
     cluster.begin("migrate", vm, "--to", "b", "--mode", "postcopy")
-    wait_until(lambda: process_state(b.pid) == "T", "the commit")
+    reached()
     b.kill()
     (migration,) = cluster.cli("migration", "list")
     give_up_on_b(cluster, migration["id"])
@@ -214,57 +206,23 @@ def test_nor_one_whose_place_has_been_kept_for_it(cluster, hosts, vm):
     assert cluster.placement() == {("a", "running")}
 
 
-def replay_a_tombstone(cluster, hosts, vm, by_operator):
-    """Returns whether the VM still runs."""
-    a, b = hosts
-    key = f"hosts/a/struck/{uid_of(cluster, vm)}"
-    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
-    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    b.thaw()
-    wait_for_quarantine(b, vm)
-    if by_operator:
-        a.kill_agent()
-    cluster.cli("vm", "delete", vm, *["--force"] * by_operator)
-    tombstone = value_of(cluster, key)[:-1]
-    if by_operator:
-        a.start()
-    cluster.cli("vm", "revive", vm, "--host", "b")
-    cluster.cli("host", "uncordon", "a")
-    cluster.cli("migrate", vm, "--to", "a")
-    a.kill_agent()
-    plant(cluster, f"/caravan/{key}", tombstone)
-    erase_under(cluster, f"vms/{vm}", f"vms-on/a/{vm}")
-    a.start()
-    assert a.copies() == 1
-    return not a.show()["vms_set_aside"]
-
-
-def test_a_replayed_tombstone_does_not_stop_a_revived_vm(cluster, hosts, vm):
-    assert replay_a_tombstone(cluster, hosts, vm, by_operator=False)
-
-
-@known_defect("it is just what a deletion leaves after a restore of etcd")
-def test_nor_does_one_that_an_operator_signed(cluster, hosts, vm):
-    runs = replay_a_tombstone(cluster, hosts, vm, by_operator=True)
-    promise(runs, "an order from before the revival has stopped the VM")
-
-
-def erase_route(pid, name):
-    """An agent of 411e67d leaves zeros there. It is the end of the copy's `Metadata`."""
+def mark_for_quarantine(pid, name):
+    """An agent does that first, and then stops the guest."""
+    standing, lent, quarantined = 84, 2, 152  # In the copy's `Metadata`.
     with open(f"/proc/{pid}/fd/5", "r+b") as file, mmap.mmap(file.fileno(), 0) as region:
-        end = region.find(name.encode().ljust(63, b"\0")) + 160
-        assert any(region[end - 4 : end])
-        region[end - 4 : end] = bytes(4)
+        start = region.find(name.encode().ljust(63, b"\0"))
+        region[start + quarantined] = True
+        region[start + standing] = lent
 
 
-def test_a_copy_that_an_earlier_agent_lent_is_not_revived_past_a_forgotten_host(cluster, hosts, vm):
+def test_a_copy_is_stopped_though_its_agent_died_as_it_put_it_in_quarantine(cluster, hosts, vm):
     a, _ = hosts
-    pid = cluster.vms()[vm]["pid"]
-    commit_unseen_by_a(cluster, hosts)
-    erase_route(pid, vm)
-    (a.state_dir / "a.trails").unlink()  # It keeps none.
-    restore(cluster)
+    before = cluster.vms()[vm]
+    a.kill_agent()
+    mark_for_quarantine(before["pid"], vm)
     a.start()
-    assert a.show()["vms_set_aside"] == [vm]
-    assert "--force" in cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
+    wait_for_quarantine(a, vm)
+    with pytest.raises(BROKEN):
+        GuestClient(before["address"], timeout_s=1)("PING")
     cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    assert GuestClient(before["address"])("PING")

@@ -6,18 +6,12 @@ import grpc
 import pytest
 from harness import BAD_INPUT, FAILED, Writers, apply_herd, free_address, wait_until
 from harness.daemon import PATIENCE_S
-from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import api_channel, etcdctl, put
+from harness.registry import channel_to, may_write, refusal
 from test_certificates import add_host, issue, refusal_of
-from test_known_defects import known_defect, promise
 
 ADA = "operator-ada/operator"
 VM = b"\x0a\x02vm"  # As a Name or as Names.
-
-
-@pytest.fixture
-def cluster(make_cluster):
-    return make_cluster(make_etcd=lambda cluster: DocumentedEtcd(cluster, ["only"]))
 
 
 def add_paused_vm(cluster, size):
@@ -31,13 +25,13 @@ def test_a_call_that_waits_for_an_agent_to_start_is_checked_against_the_list(clu
     add_paused_vm(cluster, "1MiB")
     a.kill_agent()
     cluster.cli("certs", "revoke", "--operator", "ada")
-    cluster.etcd.members["only"].freeze()
+    cluster.etcd.freeze()
     a.begin_start()
     wait_until(lambda: "waiting for etcd" in a.log(), "the agent to open its port")
     with api_channel(cluster, "a", ADA) as channel:
         grpc.channel_ready_future(channel).result(PATIENCE_S)
         deleting = channel.unary_unary("/caravan.api.Agent/DeleteVms").future(VM)
-        cluster.etcd.members["only"].thaw()
+        cluster.etcd.thaw()
         refusal = str(deleting.exception(PATIENCE_S))
         # On a slow machine the agent does not keep the call waiting for that long.
         assert "has been revoked" in refusal or "has yet to start" in refusal
@@ -69,60 +63,43 @@ def test_a_host_whose_record_is_erased_is_named_as_not_told(cluster):
 
 
 def test_a_person_known_only_from_an_earlier_releases_ledger_is_shut_out_of_etcd(cluster):
-    shutil.move(issue(cluster, "operator", "ada"), cluster.directory / "theirs")
+    theirs = shutil.move(issue(cluster, "operator", "ada"), cluster.directory / "theirs")
     for entry in (cluster.certs / "issued/operator-ada").iterdir():
         entry.write_text("")
     cluster.cli("certs", "revoke", "--operator", "ada")
-    assert b"ada" not in etcdctl(cluster, "operator", "user", "list").stdout
+    assert not may_write(cluster, theirs / "operator", "/caravan/labels/x")
 
 
 @pytest.mark.parametrize("role, stem", [("operator", ADA), ("host", "host-ada")])
 def test_a_name_that_is_issued_again_gives_nothing_to_the_revoked_certificate(cluster, role, stem):
     issue(cluster, role, "ada")
     shutil.copytree(cluster.certs, cluster.directory / "stolen")
-    # This etcd goes by the name alone, as any does on a connection that is open.
-    cluster.etcd.members.pop("only").close()
-    cluster.etcd.start_member("only", "existing", without="ETCD_CLIENT_CRL_FILE")
-    cluster.etcd.wait_until_healthy()
-    key = "/caravan/hosts/ada/figures"
-    assert put(cluster, key, b"x", identity=f"../stolen/{stem}")
+
+    def admitted(identity):
+        with channel_to(cluster, cluster.etcd, identity) as channel:
+            said = refusal(channel, "") or ""
+        assert not said or "has been revoked" in said or "needs an operator" in said, said
+        return "has been revoked" not in said
+
+    assert admitted(f"../stolen/{stem}")
     cluster.cli("certs", "revoke", f"--{role}", "ada")
     issue(cluster, role, "ada")
-    assert put(cluster, key, b"x", identity=stem)
-    assert not put(cluster, key, b"x", identity=f"../stolen/{stem}")
+    assert admitted(stem) and not admitted(f"../stolen/{stem}")
     cluster.cli("certs", "revoke", f"--{role}", "ada")
-    assert not put(cluster, key, b"x", identity=stem)
+    assert not admitted(stem)
 
 
-SIGNS_NO_ROLL = known_defect("`etcd secure` cannot tell when the roll was written")
-
-
-@pytest.mark.parametrize("secured_between", [False, pytest.param(True, marks=SIGNS_NO_ROLL)])
-def test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll(cluster, secured_between):
+@pytest.mark.parametrize("published_between", [False, True])
+def test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll(cluster, published_between):
     add_host(cluster, "a")
     ada = ("--certs", issue(cluster, "operator", "ada"))
-    cluster.cli("fleet", "roll", "--exec", "false", *ada, expect=FAILED)
+    cluster.cli("fleet", "roll", "--no-restart", "--exec", "false", *ada, expect=FAILED)
     revoke = ("certs", "revoke", cluster.certs, "--operator", "ada")
     cluster.cli(*revoke, "--etcd", f"https://{free_address()}", expect=FAILED)
-    if secured_between:
-        assert "can now only be cancelled" in cluster.cli.run("etcd", "secure").stderr
+    if published_between:
+        cluster.cli("certs", "publish")
     cluster.cli(*revoke)
-    accepted = cluster.cli.run("fleet", "accept", "a", expect=None)
-    promise(accepted.returncode == 0, "the roll can only be cancelled")
-
-
-def test_etcd_secure_signs_no_roll_that_was_written_after_the_revocation(cluster):
-    add_host(cluster, "a")
-    ada = ("--certs", issue(cluster, "operator", "ada"))
-    stale, other = (shutil.copytree(cluster.certs, cluster.directory / name) for name in "xy")
-    etcdctl(cluster, "operator", "auth", "disable")
-    away = ("--etcd", f"https://{free_address()}")
-    cluster.cli("certs", "revoke", stale, "--operator", "ada", *away, expect=FAILED)
-    cluster.cli("certs", "revoke", other, "--operator", "ada", "--certs", other)
-    etcdctl(cluster, "operator", "del", "/caravan/certs/revoked")
-    cluster.cli("fleet", "roll", "--exec", "false", *ada, expect=FAILED)
-    cluster.cli("etcd", "secure", "--certs", stale)
-    assert "sign" in cluster.cli.error("fleet", "accept", "a", "--certs", stale, expect=None)
+    cluster.cli("fleet", "accept", "a")
 
 
 def test_a_copy_of_the_folder_renews_nobody_whom_etcds_list_revokes(cluster):

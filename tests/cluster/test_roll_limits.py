@@ -34,7 +34,9 @@ def test_a_host_whose_turn_is_recorded_too_late_waits_for_the_next_window(cluste
     window = f"{local - timedelta(hours=1):%H:%M}-{local:%H:%M} Fixed/UTC-00:00:{closes:%S}"
     with Gate(cluster) as gate:
         gate.close_at(rb"/caravan/roll/hosts/r-\w+/oslo0\x12")
-        fleet.start("roll", "--exec", fleet.hook, "--etcd", gate.url, "--window", window)
+        fleet.start(
+            "roll", "--no-restart", "--exec", fleet.hook, "--etcd", gate.url, "--window", window
+        )
         wait_until(lambda: datetime.now(timezone.utc) > closes, "the window to close")
         gate.open()
         wait_until(lambda: fleet.hooked() or fleet.status().get("opens_unix_ms"), "its decision")
@@ -60,7 +62,7 @@ def test_flags_are_not_changed_under_a_standby_that_has_become_the_runner(cluste
     wait_until(lambda: "standing by" in standby.log(), "the standby")
     first.interrupt()
     wait_until(lambda: f":{standby.pid}:" in fleet.status()["runner"], "the takeover")
-    change = ("fleet", "roll", "--exec", fleet.hook, "--window", "always")
+    change = ("fleet", "roll", "--no-restart", "--exec", fleet.hook, "--window", "always")
     assert "another operator" in cluster.cli.error(*change, expect=FAILED)
     cluster.cli(*change, "--certs", cluster.certs / "operator-bo")
     wait_until(lambda: standby.exit_code() == DONE, "the standby to end the roll")
@@ -69,11 +71,15 @@ def test_flags_are_not_changed_under_a_standby_that_has_become_the_runner(cluste
 def test_a_hook_that_reopens_its_output_loses_no_line(cluster, fleet):
     fleet.add_site("oslo", full=0, spares=1)
     hook = "echo patching the kernel; echo full >/dev/stderr; exit 1"
-    roll = cluster.cli("fleet", "roll", "--exec", hook, expect=FAILED)
+    roll = cluster.cli("fleet", "roll", "--no-restart", "--exec", hook, expect=FAILED)
     assert roll["hosts"][0]["hook_output"] == ["patching the kernel", "full"]
 
 
 def test_a_runner_whose_parent_ignores_its_children_sees_its_hook_end(cluster, fleet):
     fleet.add_site("oslo", full=0, spares=1)
-    command = ["env", "--ignore-signal=CHLD", *cluster.cli.command("fleet", "roll", "--exec", ":")]
+    command = [
+        "env",
+        "--ignore-signal=CHLD",
+        *cluster.cli.command("fleet", "roll", "--no-restart", "--exec", ":"),
+    ]
     subprocess.run(command, env=cluster.cli.environment, stdin=subprocess.DEVNULL, check=True)

@@ -82,7 +82,7 @@ def test_a_vm_that_must_stay_does_and_its_host_is_not_serviced(cluster, fleet):
     assert cluster.cli("drain", "oslo0", "--except", "oslo0-0", "--dry-run")["state"] == "fits"
     assert cluster.cli("fleet", "roll", "--dry-run")["skipped"] == ["oslo0"]
 
-    roll = cluster.cli("fleet", "roll", "--exec", fleet.hook, expect=FAILED)
+    roll = cluster.cli("fleet", "roll", "--no-restart", "--exec", fleet.hook, expect=FAILED)
     assert roll["state"] == "incomplete" and "rule dongle" in roll["hosts"][0]["reason"]
     assert fleet.steps() == {"oslo0": "skipped", "oslo1": "done", "oslo2": "done"}
     assert fleet.hooked() == ["oslo2", "oslo1"] and fleet.moves() == {1: 3}

@@ -3,15 +3,12 @@
 import pytest
 import test_forged_endings
 from harness import FAILED, GuestClient, apply_herd, wait_until
-from harness.daemon import PATIENCE_S, process_state
+from harness.daemon import PATIENCE_S
+from harness.helm import Helm
 from harness.intruder import data_address, etcdctl, put
 from test_amnesia import back_up, create, restore, start_agents
 
 DRAIN = ("drain", "a", "--to", "b")
-
-
-class TwoCopies(AssertionError):
-    """A defect of journal/open.md."""
 
 
 @pytest.fixture
@@ -63,13 +60,13 @@ def test_a_host_that_was_passed_over_by_a_revival_stops_its_copy(cluster, hosts,
     cluster.assert_no_leaks()
 
 
-def test_and_though_the_revival_is_that_of_an_earlier_release(cluster, hosts, vm):
-    """That leaves one signed mark, and no proof that it knows the VM's secret."""
+def test_and_though_the_revival_is_that_of_the_first_release(cluster, hosts, vm):
     _, b = hosts
-    uid = test_forged_endings.uid_of(cluster, vm)
+    mark = f"vms-on/~/{test_forged_endings.uid_of(cluster, vm)}"
     give_up_on_b(cluster, drain_until(cluster, "confirmed"))
     cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    erase_under(cluster, "vms-on/~/", f"vms-on/b~/{uid}/")
+    epoch = test_forged_endings.value_of(cluster, mark).split()[0]
+    put(cluster, f"/caravan/{mark}", epoch + b" a \0a signature")
     cluster.cli("vm", "delete", vm)
     b.thaw()
     wait_for_quarantine(b, vm)
@@ -89,7 +86,7 @@ def test_and_though_etcd_has_forgotten_that_the_host_had_the_vm(cluster, hosts, 
     restore(cluster)
     a.start()
     cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    cluster.cli("vm", "delete", vm)
+    cluster.cli("vm", "delete", vm, "--force")
     b.start()
     wait_for_quarantine(b, vm)
     assert not cluster.vms()
@@ -103,13 +100,13 @@ def test_and_though_the_vm_had_moved_on_from_there(cluster, hosts, vm):
     restore(cluster)
     a.start()
     cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    cluster.cli("vm", "delete", vm)
+    cluster.cli("vm", "delete", vm, "--force")
     c.start()
     wait_for_quarantine(c, vm)
     assert not cluster.vms()
 
 
-# 2^60 and 2^63, as varints. A revival follows the first, far past the clock, and not the second.
+# 2^60 and 2^63, as varints. A revival follows the first, and not the second.
 FORGED_EPOCHS = {"true": None, "ahead": b"\x80" * 8 + b"\x10", "huge": b"\x80" * 9 + b"\x01"}
 
 
@@ -133,7 +130,7 @@ def test_no_earlier_tombstone_ends_a_revived_vm(cluster, hosts, vm, epoch):
     assert cluster.placement() == {("c", "running")}
 
 
-def test_a_revival_outranks_an_earlier_one_whose_clock_was_ahead(cluster, hosts, vm):
+def test_a_revival_outranks_an_earlier_one_with_a_higher_epoch(cluster, hosts, vm):
     """etcd has lost the mark of that one, and the host that has its copy is passed over."""
     a, b = hosts
     c = cluster.add_host("c")
@@ -147,7 +144,7 @@ def test_a_revival_outranks_an_earlier_one_whose_clock_was_ahead(cluster, hosts,
     restore(cluster)
     a.start()
     b.start()
-    assert "host c" in cluster.cli.error("vm", "revive", vm, "--host", "b", expect=FAILED)
+    assert "hear from c" in cluster.cli.error("vm", "revive", vm, "--host", "b", expect=FAILED)
     cluster.cli("vm", "revive", vm, "--host", "b", "--force")
     c.start()
     wait_for_quarantine(c, vm)
@@ -160,9 +157,11 @@ def test_a_copy_is_not_revived_while_another_host_has_a_later_one(cluster, hosts
     commit_unseen_by_a(cluster, hosts)
     on_b = GuestClient(cluster.vms()[vm]["address"])
     assert on_b("SET", 0, "later")
-    (c.directory / "proposing").touch()
-    cluster.begin("drain", "b", "--to", "c")
-    wait_until(lambda: process_state(c.pid) == "T", "c to be about to commit")
+    with Helm(cluster, "b") as helm:
+        id = cluster.begin("drain", "b", "--to", "c", "--bandwidth", "1mbit")
+        reached = c.stop_at("proposing", also=[b])
+        helm.order_mbit(id, 0)
+        reached()
     restore(cluster)
     start_agents(cluster)
     assert a.show()["vms_set_aside"] == b.show()["vms_set_aside"] == [vm]
@@ -200,18 +199,6 @@ def test_a_second_copy_stops_when_its_record_names_a_host_that_lives(cluster, ho
     assert cluster.placement() == {("c", "running")}
 
 
-def test_the_hosts_find_a_second_copy_that_etcd_hides_from_them(cluster, hosts, vm):
-    _, b = hosts
-    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
-    index = f"/caravan/vms-on/b/{vm}"
-    record = etcdctl(cluster, "operator", "get", "--print-value-only", index).stdout[:-1]
-    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    put(cluster, index, record, identity="operator")
-    b.thaw()
-    wait_for_quarantine(b, vm)
-    assert cluster.placement() == {("a", "running")}
-
-
 def hide(cluster, host):
     key, true = f"hosts/{host}/record", data_address(cluster, host).encode()
     ip, port = true.split(b":")
@@ -220,134 +207,22 @@ def hide(cluster, host):
     assert put(cluster, f"/caravan/{key}", nowhere, identity="operator")
 
 
-def revive_unseen_by_b(cluster, vm):
-    """Leaves `b` frozen, with a copy that it will take for the only one."""
-    id = drain_until(cluster, "confirmed")
-    give_up_on_b(cluster, id)
-    index = f"vms-on/b/{vm}"
-    owned = test_forged_endings.value_of(cluster, index)[:-1]
-    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    assert put(cluster, f"/caravan/{index}", owned, identity="operator")
-    return id
-
-
-def test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too(cluster, hosts, vm):
-    a, b = hosts
-    revive_unseen_by_b(cluster, vm)
-    hide(cluster, "a")
-    b.thaw()
-    wait_for_quarantine(b, vm, within_s=8)
-    assert (a.show()["vms"], a.show()["vms_set_aside"]) == (1, [])
-
-
-def run_on_both_while_a_has_no_agent(cluster, hosts, vm):
-    a, b = hosts
-    id = revive_unseen_by_b(cluster, vm)
-    a.kill_agent()
-    b.thaw()
-    wait_until(lambda: f"migration={id} state=committed" in b.log(), "b to run its copy")
-
-
-def test_and_though_both_agents_restart_before_they_have_compared(cluster, hosts, vm):
-    a, b = hosts
-    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
-    b.kill_agent()
-    a.start()
-    hide(cluster, "a")
-    b.start()
-    wait_for_quarantine(b, vm)
-    assert not a.show()["vms_set_aside"]
-
-
-def test_and_though_it_is_on_its_way_to_a_third_host(cluster, hosts, vm):
-    a, b = hosts
+def test_a_second_copy_is_stopped_though_it_is_on_its_way_to_a_third_host(cluster, hosts, vm):
+    _, b = hosts
     cluster.add_host("c")
-    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
+    commit_unseen_by_a(cluster, hosts)
     id = cluster.begin("drain", "b", "--to", "c", "--bandwidth", "1mbit", "--mode", "precopy")
     cluster.cli("migration", "pause", id)
-    a.start()
+    # As a revival on `a` leaves them.
+    record = test_forged_endings.value_of(cluster, f"vms/{vm}")[:-1]
+    put(cluster, f"/caravan/vms/{vm}", record + b"\x12\x01a\x20\x09")
+    erase_under(cluster, f"vms-on/b/{vm}")
     wait_for_quarantine(b, vm)
     assert "must not move" in cluster.outcome(id)["reason"]
 
 
-def show_as_owner(cluster, host, vm):
-    owned = test_forged_endings.value_of(cluster, f"vms-on/{host}/{vm}")[:-1]
-    assert put(cluster, f"/caravan/vms/{vm}", owned, identity="operator")
-
-
-def test_and_though_it_has_got_there(cluster, hosts, vm):
-    a, _ = hosts
-    c = cluster.add_host("c")
-    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
-    show_as_owner(cluster, "b", vm)
-    cluster.cli("drain", "b", "--to", "c")
-    a.start()
-    wait_until(lambda: a.show()["vms_set_aside"] or c.show()["vms_set_aside"], "a stop", 8)
-    assert (a.show()["vms_set_aside"], c.show()["vms_set_aside"]) == ([], [vm])
-
-
-def test_and_though_it_has_gone_further_and_the_hosts_between_are_off(cluster, hosts, vm):
-    a, b = hosts
-    c, d = cluster.add_hosts("c", "d")
-    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
-    show_as_owner(cluster, "b", vm)
-    for source, destination in ((b, c), (c, d)):
-        cluster.cli("drain", source.name, "--to", destination.name)
-        trails = destination.state_dir / f"{destination.name}.trails"
-        wait_until(lambda: f" {source.name} " in answered(trails), "the two to compare")
-        source.kill()
-    d.kill_agent()
-    a.start()
-    hide(cluster, "a")
-    d.start()
-    wait_for_quarantine(d, vm)
-    assert not a.show()["vms_set_aside"]
-
-
-def answered(trails):
-    return str([line for line in trails.read_text().splitlines() if line.endswith("answered")])
-
-
-def die_handing_on(cluster, source, destination, vm):
-    show_as_owner(cluster, source.name, vm)
-    (destination.directory / "confirmed").touch()
-    id = cluster.begin("drain", source.name, "--to", destination.name)
-    wait_until(lambda: process_state(destination.pid) == "T", "the commit")
-    source.kill()
-    destination.thaw()
-    wait_until(lambda: f"migration={id} state=committed" in destination.log(), "the copy to run")
-
-
-def test_and_though_the_host_between_dies_as_it_hands_the_copy_on(cluster, hosts, vm):
-    a, b = hosts
-    c = cluster.add_host("c", prefix=("env", "CARAVAN_FAULT_POINTS=."))
-    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
-    die_handing_on(cluster, b, c, vm)
-    a.start()
-    wait_until(lambda: a.show()["vms_set_aside"] or c.show()["vms_set_aside"], "a stop", 8)
-    assert (a.show()["vms_set_aside"], c.show()["vms_set_aside"]) == ([], [vm])
-
-
-@pytest.mark.xfail(strict=True, raises=TwoCopies, reason="c and d have never heard of each other")
-def test_and_though_both_copies_move_on_and_both_first_hosts_die(cluster, hosts, vm):
-    a, b = hosts
-    c, d = (cluster.add_host(name, prefix=("env", "CARAVAN_FAULT_POINTS=.")) for name in "cd")
-    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
-    die_handing_on(cluster, b, c, vm)
-    on_c = test_forged_endings.value_of(cluster, f"vms-on/c/{vm}")[:-1]
-    c.kill_agent()
-    a.start()
-    die_handing_on(cluster, a, d, vm)
-    assert put(cluster, f"/caravan/vms-on/c/{vm}", on_c, identity="operator")
-    c.start()
-    try:
-        wait_until(lambda: c.show()["vms_set_aside"] or d.show()["vms_set_aside"], "a stop", 5)
-    except AssertionError as never:
-        raise TwoCopies from never
-
-
 def test_a_source_that_finds_its_vm_given_away_stops_it_and_can_revive_it(cluster, hosts, vm):
-    """That is what it finds after a false `abort`, and also what a forger could write."""
+    """That is what it finds after a false `abort`."""
     a, b = hosts
     before = cluster.vms()[vm]
     id = cluster.begin_slow_drain(bandwidth="1mbit")

@@ -10,9 +10,9 @@ import time
 
 import grpc
 import pytest
-from harness import CLIENT_PAGES, MIB, PAGE, GuestClient, apply_herd, page_map
+from harness import CLIENT_PAGES, MIB, PAGE, GuestClient, apply_herd, page_map, wait_until
+from harness.clients import BROKEN
 from harness.daemon import PATIENCE_S
-from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import API_CALLS, WIRE_VERSION, WireStream, api_channel, connect, data_address
 
 HTTP2_GREETING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
@@ -22,8 +22,8 @@ SECRET = b"left by an earlier guest".ljust(32)
 
 @pytest.fixture
 def cluster(make_cluster):
-    """With etcd on TLS, and an identity for a host `c` that has no agent."""
-    cluster = make_cluster(make_etcd=lambda cluster: DocumentedEtcd(cluster, ["only"]))
+    """With an identity for a host `c` that has no agent."""
+    cluster = make_cluster()
     cluster.cli("certs", "issue", cluster.certs, "--host", "c")
     return cluster
 
@@ -58,8 +58,7 @@ def test_a_port_answers_only_the_clusters_certificates(cluster, tmp_path, port):
     assert not answers(connect, address, None)
     assert not answers(connect, address, foreign / name)
     assert not answers(socket.create_connection, address.split(":"), PATIENCE_S)
-    if port != "etcd":
-        assert not answers(connect, address, cluster.certs / name, ssl.TLSVersion.TLSv1_2)
+    assert not answers(connect, address, cluster.certs / name, ssl.TLSVersion.TLSv1_2)
 
 
 def test_the_command_line_refuses_a_hosts_identity(cluster, herd, tmp_path):
@@ -92,12 +91,14 @@ def call(cluster, host, identity="host-c"):
 def test_the_data_port_refuses_an_operator_an_impostor_and_another_version(cluster):
     a = cluster.add_host("a")
     with contextlib.suppress(ssl.SSLError, ConnectionError):
-        assert call(cluster, "a", "operator").greet("operator") is None
+        stranger = call(cluster, "a", "operator")
+        assert "is not a host" in stranger.greet("operator")
+        assert not list(stranger.messages())
     assert "c cannot speak for b" in call(cluster, "a").greet("b")
     refusal = call(cluster, "a").greet("c", version=WIRE_VERSION + 1)
     assert f"version {WIRE_VERSION + 1}" in refusal and f"version {WIRE_VERSION};" in refusal
     assert "upgrade" in refusal
-    assert "'operator' is not a host's identity" in a.log()
+    a.wait_for_log("'operator' is not a host's identity")
 
 
 # What host c says in a migration from a to b, and the answer that it must get.
@@ -126,7 +127,9 @@ def test_a_third_host_has_no_part_in_a_migration(cluster, herd, intrusion):
         )
         assert answer in text and not payload
 
-    assert cluster.migration(id)["state"] == "lent"
+    # A stall of the machine brings the VMs home for a moment.
+    assert cluster.migration(id)["state"] in ("lent", "copying")
+    cluster.wait_for_migration(id, lambda status: status["state"] == "lent")
     cluster.cli("migration", "cancel", id, expect=None)
     assert "cancelled by operator" in cluster.outcome(id)["reason"]
 
@@ -134,15 +137,18 @@ def test_a_third_host_has_no_part_in_a_migration(cluster, herd, intrusion):
 def test_a_host_cannot_open_migrations_without_limit(cluster):
     a = cluster.add_host("a")
     address, streams = data_address(cluster, "a"), []
-    while "which is the most" not in a.log():
+    refusal = None
+    while not refusal:
         assert len(streams) < 200
         streams.append(WireStream(connect(address, cluster.certs / "host-c")))
-        streams[-1].greet("c", f"m-{len(streams)}")
+        refusal = streams[-1].greet("c", f"m-{len(streams)}")
         # Only an echo keeps a migration alive, and on one machine the agent's clock is ours.
         heartbeat = f"heartbeat {{ echo_ns: {time.clock_gettime_ns(time.CLOCK_BOOTTIME)} }}"
         for stream in streams:
             with contextlib.suppress(OSError):
                 stream.send(heartbeat)
+    assert "which is the most" in refusal
+    wait_until(lambda: "which is the most" in a.log(), "a to say why")
     assert a.show()["state"] == "ready"
 
 
@@ -152,6 +158,16 @@ def paint_store(host):
         size = os.fstat(store.fileno()).st_size
         store.seek(PAGE)  # Past the zero frame.
         store.write(SECRET * ((size - PAGE) // len(SECRET)))
+
+
+def answer_of(client, *command):
+    """A host that stands still for a lease breaks connections. test_clients.py allows no more."""
+
+    def ask():
+        with contextlib.suppress(*BROKEN):
+            return [client(*command)]
+
+    return wait_until(ask, "the guest's answer")[0]
 
 
 def test_a_guest_never_sees_a_frames_earlier_contents(cluster, mode):
@@ -165,8 +181,8 @@ def test_a_guest_never_sees_a_frames_earlier_contents(cluster, mode):
     id = cluster.begin("drain", "a", "--to", "b", "--bandwidth", "50mbit", *mode)
     for page in reversed(range(pages)):  # Against the background copy, so that reads fault.
         for client in clients:
-            client("SETRANGE", page % CLIENT_PAGES, 0, "x")
-            assert SECRET not in client("GET", page)
+            answer_of(client, "SETRANGE", page % CLIENT_PAGES, 0, "x")
+            assert SECRET not in answer_of(client, "GET", page)
     assert cluster.outcome(id)["state"] == "committed"
     for name in names:
         assert SECRET not in cluster.cli.run("vm", "dump", name).stdout

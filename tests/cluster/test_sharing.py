@@ -14,7 +14,6 @@ from harness import (
     snapshot,
     wait_until,
 )
-from harness.daemon import process_state
 
 TEMPLATE_PAGES = 1024
 
@@ -64,15 +63,16 @@ def test_a_template_that_arrived_is_known_to_the_next_agent(cluster, point):
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     names = apply_herd(cluster, "--paused", count=3, private_overlap=0)
     before, used = snapshot(cluster, names), a.show()["frames_used"]
-    (b.directory / point).touch()
-    id = cluster.begin("drain", "a", "--to", "b", "--bandwidth", "80mbit")
-    wait_until(lambda: process_state(b.pid) == "T", f"b to reach {point}")
-    a.freeze_agent()  # Or it might take the guests back.
+    reached = b.stop_at(point, also=[a])  # Or `a` might take the guests back.
+    words = ("drain", "a", "--to", "b", "--bandwidth", "80mbit", "--detach")
+    with cluster.cli.daemon(cluster.directory / "drain", *words):  # It may be held up with `a`.
+        reached()
     b.kill_agent()
     b.start()
     wait_until(lambda: not b.show()["vms_in_doubt"], "b to take over")
     a.thaw()
-    assert cluster.outcome(id)["state"] == "committed"
+    (status,) = cluster.cli("migration", "list")
+    assert cluster.outcome(status["id"])["state"] == "committed"
 
     cluster.cli("host", "uncordon", "a")
     for name in names:
@@ -165,12 +165,22 @@ def test_stayers_and_residents_are_left_alone(cluster, way):
 def test_a_fault_storm_fetches_each_shared_frame_once(cluster):
     cluster.add_hosts("a", "b")
     names = cluster.apply(SCENARIOS / "storm.toml", "--scale", "1/1024")
-    status = cluster.cli("drain", "a", "--to", "b", "--mode", "postcopy", "--bandwidth", "300mbit")
-    assert status["shared_frames_resent"] == 0
+    # At full speed the template crosses in 0.1 s, which may be before any guest has run there.
+    id = cluster.begin("drain", "a", "--to", "b", "--mode", "postcopy", "--bandwidth", "2mbit")
+    cluster.wait_for_migration(
+        id,
+        lambda so_far: so_far["shared_fault_requests"]
+        and so_far["fault_requests"] < so_far["faults"],
+    )
+    cluster.cli("migration", "set", id, "--bandwidth", "300mbit")
+    status = cluster.outcome(id)
+    assert (status["state"], status["shared_frames_resent"]) == ("committed", 0)
     assert 0 < status["shared_fault_requests"] <= status["shared_frames_sent"] <= TEMPLATE_PAGES
     assert status["fault_requests"] < status["faults"]
     written = status["pages_dirtied"] * PAGE
-    assert status["wire_bytes"] <= 1.03 * status["footprint_bytes"] + written
+    assert status["wire_bytes"] <= 1.03 * (status["footprint_bytes"] + written)
+    sent = status["shared_frames_sent"] + status["private_pages_sent"]
+    assert sent * PAGE <= status["footprint_bytes"] + written
     assert status["pages_verified"] == len(names) * TEMPLATE_PAGES
 
 

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from harness import GuestClient, wait_until
-from harness.daemon import process_state
+from harness.daemon import watch_end
 
 
 @pytest.fixture
@@ -47,6 +47,7 @@ def test_the_terminals_signals_end_only_the_agent(cluster, host, name):
 def test_killing_the_forwarder_kills_no_vm(cluster, host, agent):
     before = cluster.vms()
     inner, outer = forwarders(cluster, host)
+    outer_ended = watch_end(outer)
     if agent == "dead":
         host.kill_agent()
         inner = inner[:1]  # With all of them it would be the whole group, but for its own VMs.
@@ -57,5 +58,5 @@ def test_killing_the_forwarder_kills_no_vm(cluster, host, agent):
             os.kill(pid, signal.SIGKILL)
         except ProcessLookupError:
             pass
-    wait_until(lambda: process_state(outer) in (None, "Z"), "the forwarder to end")
+    wait_until(outer_ended, "the forwarder to end")
     assert_all_serve_the_next_agent(cluster, host, before)

@@ -5,10 +5,13 @@ import time
 import pytest
 from harness import BAD_INPUT, FAILED, MIB, PAGE, REFUSED, Twins, Writers
 from harness import apply_herd, family, metrics, wait_until
+from harness.helm import Helm
 
 RESUME_S = 5  # P4
 FREE_S = 10  # P5
 CLIENT_TIMEOUT_S = 0.2  # A frozen host does not break its connections.
+USUAL_MBIT = 20
+SLOW_MBIT = 4  # While the test starts a command, so that the drain cannot end meanwhile.
 
 
 def wait_for(cluster, id, obstacle):
@@ -17,8 +20,12 @@ def wait_for(cluster, id, obstacle):
     return status
 
 
-def wait_for_half(cluster, id):
-    cluster.wait_for_migration(id, lambda s: s["wire_bytes"] > s["footprint_bytes"] / 2)
+def drain_half(cluster, helm, *flags):
+    """Returns the id. The other half takes only two seconds, unless it is slowed down."""
+    id = cluster.begin("drain", "a", "--to", "b", "--bandwidth", f"{SLOW_MBIT}mbit", *flags)
+    helm.set_mbit(id, USUAL_MBIT)
+    helm.wait_for(id, lambda status: 0 < status.footprint_bytes / 2 < status.wire_bytes)
+    return id
 
 
 def addresses(cluster):
@@ -40,9 +47,8 @@ def assert_commits(cluster, id):
 def test_a_drain_outlives_a_destination_that_freezes(make_cluster, tmp_path, mode):
     twins = Twins(make_cluster, family(tmp_path))
     cluster, b = twins.cluster, twins.cluster.hosts["b"]
-    with Writers(cluster, twins.names[::3], CLIENT_TIMEOUT_S) as writers:
-        id = cluster.begin_slow_drain(*mode, bandwidth="20mbit")
-        wait_for_half(cluster, id)
+    with Writers(cluster, twins.names[::3], CLIENT_TIMEOUT_S) as writers, Helm(cluster) as helm:
+        id = drain_half(cluster, helm, *mode)
         b.freeze()
         writers.wait_for_answers(RESUME_S)
         status = wait_for(cluster, id, "link")
@@ -82,8 +88,10 @@ def test_a_finished_copy_waits_for_etcd_with_its_guests_at_home(cluster, http):
         (value,) = (value for series, value in metrics(http["a"]).items() if name in series)
         return value
 
-    id = cluster.begin_slow_drain(bandwidth="20mbit")
+    id = cluster.begin_slow_drain(bandwidth=f"{SLOW_MBIT}mbit")
     cluster.etcd.freeze()
+    with Helm(cluster) as helm:
+        helm.set_mbit(id, USUAL_MBIT)
     wait_until(lambda: gauge('waits_for="etcd"') == 1, "it to wait for etcd")
     wait_until(lambda: gauge("migration_vms_lent") == 0, "the guests to come home")
     cluster.etcd.thaw()
@@ -95,13 +103,14 @@ def test_a_pause_brings_guests_home_sends_nothing_and_loses_nothing(make_cluster
     twins = Twins(make_cluster, family(tmp_path))
     cluster, b = twins.cluster, twins.cluster.hosts["b"]
     home = addresses(cluster)
-    with Writers(cluster, twins.names[::3]) as writers:
-        id = cluster.begin_slow_drain(*way, "--resume-within", "1s", bandwidth="20mbit")
-        wait_for_half(cluster, id)
+    with Writers(cluster, twins.names[::3]) as writers, Helm(cluster) as helm:
+        id = drain_half(cluster, helm, *way, "--resume-within", "1s")
+        helm.set_mbit(id, SLOW_MBIT)
         paused = cluster.cli("migration", "pause", id)
+        helm.set_mbit(id, USUAL_MBIT)
         assert (paused["state"], paused["reason"]) == ("suspended", "paused by operator")
         staying = set(home) - set(paused["committed_vms"])
-        assert all(addresses(cluster)[name] == home[name] for name in staying)
+        assert {name: home[name] for name in staying}.items() <= addresses(cluster).items()
 
         time.sleep(5)  # Longer than a lost link, or an arriving guest's agent, is waited for.
         writers.wait_for_answers()
@@ -118,8 +127,9 @@ def test_a_pause_brings_guests_home_sends_nothing_and_loses_nothing(make_cluster
 
 def test_a_pause_outlasts_a_cut(cluster, herd):
     b = cluster.hosts["b"]
-    id = cluster.begin_slow_drain("--mode", "postcopy", bandwidth="20mbit")
+    id = cluster.begin_slow_drain("--mode", "postcopy", bandwidth=f"{SLOW_MBIT}mbit")
     paused = cluster.cli("migration", "pause", id)
+    cluster.cli("migration", "set", id, "--bandwidth", f"{USUAL_MBIT}mbit")
     b.freeze()
     cluster.wait_for_migration(id, lambda s: "lost the link" in s["reason"])
     b.thaw()

@@ -50,7 +50,7 @@ def test_a_roll_leaves_a_cordon_that_an_operator_orders_during_the_hook(cluster,
 def test_a_roll_leaves_a_cordon_from_before_a_retry(cluster, fleet):
     fleet.add_site("oslo", full=0, spares=1)
     mended = cluster.directory / "mended"
-    cluster.cli("fleet", "roll", "--exec", f"test -e {mended}", expect=FAILED)
+    cluster.cli("fleet", "roll", "--no-restart", "--exec", f"test -e {mended}", expect=FAILED)
     cluster.cli("host", "cordon", "oslo0", "--reason", "bad RAM")
     mended.touch()
     cluster.cli("fleet", "retry")
@@ -91,7 +91,9 @@ def test_a_runner_that_was_replaced_starts_no_hook(cluster, fleet):
     reading, writing = os.pipe()
     with open(reading, "rb") as output:
         os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 4096) - 100))
-        command = cluster.cli.command("fleet", "roll", "--yes", "--exec", fleet.hook)
+        command = cluster.cli.command(
+            "fleet", "roll", "--yes", "--no-restart", "--exec", fleet.hook
+        )
         first = subprocess.Popen(command, env=cluster.cli.environment, stderr=writing)
         os.close(writing)
         try:

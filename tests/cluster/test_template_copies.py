@@ -7,8 +7,9 @@ import subprocess
 
 import pytest
 from harness import FAILED, MIB, PAGE, frames_of, wait_until
-from harness.gate import Gate
+from harness.gate import LISTING_OF_HOSTS, Gate
 from harness.intruder import WireStream, connect, data_address
+from test_templates import file_of
 
 pytestmark = pytest.mark.sanitize
 
@@ -111,7 +112,7 @@ def test_a_generated_template_travels_as_its_seed(cluster):
     original = cluster.cli("template", "create", "web", "--host", "a", *flags)
     (made,) = cluster.cli(*copy("b"), "--bandwidth", "1mbit")
     assert made == original | {"host": "b"}
-    assert (cluster.hosts["b"].state_dir / "templates/web").stat().st_size == PAGE
+    assert file_of(cluster.hosts["b"]).stat().st_size == PAGE
 
 
 def test_more_hosts_than_one_holder_serves_all_get_their_copy(cluster, image):
@@ -127,7 +128,7 @@ def test_more_hosts_than_one_holder_serves_all_get_their_copy(cluster, image):
 
 def test_vms_that_are_created_at_once_share_one_fetch(cluster, image):
     cluster.each(lambda name: cluster.cli(*create(name, "b")), ["v0", "v1", "v2", "v3"])
-    assert cluster.hosts["b"].log().count("fetched from") == 1
+    assert cluster.hosts["b"].wait_for_log("fetched from").count("fetched from") == 1
     cluster.assert_no_leaks()
 
 
@@ -264,11 +265,9 @@ def test_nor_if_the_vm_moves_while_the_hosts_are_asked(cluster, image):
         words = ("template", "prune", "--host", "a", "--force", "--etcd", gate.url)
         with cluster.cli.daemon(cluster.directory / "prune", *words) as prune:
             gate.wait_until_closed()
-            # It lists the hosts once to find the holders, and again to know whom to ask.
-            for close in (gate.close_at, gate.close_after):
-                close(rb"/caravan/hosts/\xff")
-                gate.open()
-                gate.wait_until_closed()
+            gate.close_after(LISTING_OF_HOSTS)  # It lists the hosts to know whom to ask.
+            gate.open()
+            gate.wait_until_closed()
             prune.freeze()
             gate.open()
             cluster.add_host("c")

@@ -26,8 +26,19 @@ def host(cluster, image):
     return host
 
 
+def files_of(host):
+    return sorted((host.state_dir / "templates").iterdir())
+
+
 def file_of(host, template="web"):
-    return host.state_dir / "templates" / template
+    """That of its one tagged copy."""
+    (file,) = (host.state_dir / "templates").glob(f"{template}@" + "?" * 64)
+    return file
+
+
+def draft_of(file):
+    """A file is written under this name first."""
+    return file.with_name(file.name + "~draft")
 
 
 def power_off(host):
@@ -68,11 +79,11 @@ def test_templates_outlive_a_reboot_and_take_little_disk(cluster, host, image):
     generate(cluster, "deleted", "a")
     cluster.cli("template", "delete", "deleted", "--host", "a", "--force")
     before = cluster.inventory()
-    (host.state_dir / "templates" / "web~draft").write_text("as a crash leaves it")
+    draft_of(file_of(host)).write_text("as a crash leaves it")
     reboot(host)
     assert cluster.inventory() == before
     assert_gives_image(cluster, image)
-    assert sorted(path.name for path in file_of(host).parent.iterdir()) == ["generated", "web"]
+    assert files_of(host) == [file_of(host, "generated"), file_of(host)]
     assert file_of(host).stat().st_blocks * 512 < 3 * MIB
     assert file_of(host, "generated").stat().st_size == PAGE
     cluster.assert_no_leaks()
@@ -110,12 +121,14 @@ def test_a_damaged_file_is_reported_and_never_used(cluster, host, image, damage)
 @pytest.mark.parametrize("loss", ["wiped", "damaged", "wiped under the agent"])
 def test_a_file_is_written_again_from_memory(cluster, host, image, loss):
     make_vm(cluster)  # Its process keeps the host's memory in existence.
+    restarts = loss != "wiped under the agent"
+    if restarts:
+        host.kill_agent()  # First, or it may mend the file and die before it has said so.
     if loss == "damaged":
         flip_bit(file_of(host), MIB // 2)
-    else:
-        shutil.rmtree(host.state_dir)
-    if loss != "wiped under the agent":
-        host.kill_agent()
+    else:  # In one step, since the agent writes there.
+        shutil.rmtree(host.state_dir.rename(host.directory / "wiped"))
+    if restarts:
         host.start()
     wait_until(lambda: "written again" in host.log(), "the file to be written")
     reboot(host)
@@ -125,10 +138,14 @@ def test_a_file_is_written_again_from_memory(cluster, host, image, loss):
 @pytest.mark.parametrize("successor", ["a", "b"])
 def test_an_old_folder_does_not_bring_back_a_name_that_means_other_bytes(cluster, host, successor):
     cluster.add_host("b")
-    old = file_of(host).read_bytes()
+    file = file_of(host)
+    old = file.read_bytes()
     cluster.cli("template", "delete", "web", "--host", "a", "--force")
     generate(cluster, "web", successor)
-    file_of(host).write_bytes(old)
+    power_off(host)
+    for newer in files_of(host):
+        newer.unlink()
+    file.write_bytes(old)
     for _ in range(2):
         reboot(host)
         (listed,) = host.show()["templates"]
@@ -137,7 +154,7 @@ def test_an_old_folder_does_not_bring_back_a_name_that_means_other_bytes(cluster
     delete = ("template", "delete", "web", "--host", "a")
     assert "last copy" in cluster.cli.error(*delete, expect=FAILED)
     cluster.cli(*delete, "--force")
-    assert list(file_of(host).parent.iterdir()) == []
+    assert files_of(host) == []
 
 
 def test_a_template_that_does_not_fit_waits_on_disk(cluster, host, image):
@@ -230,8 +247,9 @@ def test_a_roll_does_not_reboot_a_host_whose_template_is_not_on_disk(cluster, ho
     make_vm(cluster)
     cluster.add_host("b")
     host.kill_agent()
-    shutil.rmtree(file_of(host).parent)
-    file_of(host).parent.touch()  # No folder can be made there.
+    folder = file_of(host).parent
+    shutil.rmtree(folder)
+    folder.touch()  # No folder can be made there.
     host.start()
     status = roll(cluster, reboot, "--retries", 0)
     assert status["state"] == "incomplete"

@@ -7,14 +7,16 @@ import time
 
 import pytest
 from harness import DONE, FAILED, MIB, GuestClient, apply_herd, wait_until
-from harness.daemon import process_state
+from harness.daemon import watch_end
 from harness.intruder import etcdctl
 
 READER_PATIENCE_S = 3
 
 
-def wait_for_exit(vm):
-    wait_until(lambda: process_state(vm["pid"]) in (None, "Z"), f"{vm['name']} to be ended", 20)
+def exit_of(vm):
+    """Returns a function that waits for it."""
+    ended = watch_end(vm["pid"])
+    return lambda: wait_until(ended, f"{vm['name']} to be ended", 20)
 
 
 def delete_behind_its_back(cluster, host, name):
@@ -26,6 +28,7 @@ def delete_behind_its_back(cluster, host, name):
 @pytest.mark.sanitize
 def test_a_host_that_returns_ends_what_was_deleted_by_force_and_nothing_else(cluster, herd):
     a, before = cluster.hosts["a"], cluster.vms()
+    wait_for_exit = exit_of(before.pop("web-0"))
     delete_behind_its_back(cluster, a, "web-0")
     cluster.cli("template", "create", "other", "--host", "b", "--size", "1MiB")
     namesake = cluster.cli("vm", "create", "web-0", "--host", "b", "--template", "other")
@@ -33,7 +36,7 @@ def test_a_host_that_returns_ends_what_was_deleted_by_force_and_nothing_else(clu
         assert etcdctl(cluster, "operator", "del", f"/caravan/{key}").stdout == b"1\n"
     a.thaw()
 
-    wait_for_exit(before.pop("web-0"))
+    wait_for_exit()
     assert a.copies() == len(before)
     for vm in (*before.values(), namesake):
         assert GuestClient(vm["address"])("PING")
@@ -41,13 +44,13 @@ def test_a_host_that_returns_ends_what_was_deleted_by_force_and_nothing_else(clu
 
 
 def test_a_vm_deleted_by_force_in_a_migration_is_ended_after_it(cluster, herd, mode):
-    a, doomed = cluster.hosts["a"], cluster.vms()["web-0"]
+    a, wait_for_exit = cluster.hosts["a"], exit_of(cluster.vms()["web-0"])
     id = cluster.begin_slow_drain(*mode, "--resume-within", "0")
     delete_behind_its_back(cluster, a, "web-0")
     a.thaw()
 
     assert cluster.outcome(id)["state"] == "aborted"
-    wait_for_exit(doomed)
+    wait_for_exit()
     assert list(cluster.vms()) == herd[1:] and cluster.placement() == {("a", "running")}
     cluster.assert_no_leaks()
 
@@ -73,13 +76,12 @@ def begin_dump(cluster):
 
 
 @pytest.mark.sanitize
-def test_a_dump_that_nobody_reads_lets_its_guest_go_and_says_so(cluster, begin_dump):
+def test_a_dump_that_nobody_reads_lets_its_guest_go(cluster, begin_dump):
     with begin_dump() as dump:
         cluster.wait_for_steps(cluster.vms()["web-0"]["steps"] + 10)
         cluster.cli("vm", "pause", "web-0")  # It is no longer busy either.
-        _, errors = dump.communicate()
-    assert dump.returncode == FAILED
-    assert b"incomplete" in errors and b"caravan vm pause web-0" in errors
+        rest, _ = dump.communicate()
+    assert (dump.returncode, 1 + len(rest)) == (DONE, 128 * MIB)
 
 
 def test_the_dump_of_a_paused_guest_waits_for_its_reader(cluster, begin_dump):
@@ -128,6 +130,7 @@ def test_a_listing_can_go_by_what_the_hosts_have_published(cluster, herd):
     cluster.cli("migrate", "web-2", "--to", "b")
     cluster.begin("migrate", "web-3", "--to", "b", "--bandwidth", "1mbit")
     os.kill(cluster.vms()["web-4"]["pid"], signal.SIGKILL)
+    wait_until(lambda: cluster.vms()["web-4"]["state"] == "lost", "the VM's end")
     wait_until(agrees, "the hosts to publish their VMs")
     assert {state for _, state in cluster.placement()} == {"running", "paused", "migrating", "lost"}
     a.kill()

@@ -13,13 +13,26 @@ bool Etcd::lists(GuestIndex guest) const {
   });
 }
 
+bool Etcd::has_word_on(GuestIndex guest) const {
+  return std::ranges::any_of(rounds, [&](const Keys& keys) {
+    return contains(keys.guests, guest) && keys.words.at(raw(Part::kDestination));
+  });
+}
+
+bool Etcd::refuses(GuestIndex guest) const {
+  return std::ranges::any_of(rounds, [&](const Keys& keys) {
+    const std::optional<Word>& word = keys.words.at(raw(Part::kDestination));
+    return word && contains(word->refused, guest);
+  });
+}
+
 bool Etcd::voids_leave_of(const Copy& copy) const {
   const Keys& keys = rounds[*copy.round];
   return keys.outcome == Outcome::kAbort || copy.attempt < keys.retractions;
 }
 
 // So a list that is late does not outlive the first that is written, as the registry sees to.
-bool Etcd::would_write(const Call& call) const {
+bool Etcd::would_write(const EtcdCall& call) const {
   if (call.round >= rounds.size()) return true;
   const Keys& keys = rounds[call.round];
   if (const auto* record = std::get_if<Record>(&call.request))
@@ -38,7 +51,7 @@ bool Etcd::would_write(const Call& call) const {
 // Writes of the last incarnation fail from here on, except for an `abort` and the whole group's
 // leave. A destination's `commit` is taken for an `abort`, and so is a retraction.
 void Etcd::new_incarnation(Part host) {
-  std::erase_if(orphans, [&](Call& call) {
+  std::erase_if(orphans, [&](EtcdCall& call) {
     auto* const decide = std::get_if<Decide>(&call.request);
     if (call.by != host || (is<Record>(call.request) && call.round == 0)) return false;
     if (decide != nullptr && host == Part::kDestination) decide->proposal = Outcome::kAbort;
@@ -48,7 +61,7 @@ void Etcd::new_incarnation(Part host) {
   });
 }
 
-Event Etcd::serve(const Call& call) {
+Event Etcd::serve(const EtcdCall& call) {
   if (call.round >= rounds.size()) rounds.resize(call.round + 1);
   Keys& keys = rounds[call.round];
   const auto open = [&](const Round& round) {

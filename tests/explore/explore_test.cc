@@ -41,12 +41,15 @@ class Search {
     path_.push_back(&here);
     const char* wrong = path_.size() > kLongestStory ? "it never ends" : world.unsafe();
     if (wrong == nullptr) {
-      const std::vector<Successor> successors = world.successors(pass_);
+      std::vector<Successor> successors = world.successors(here.fingerprint, pass_, spare_);
       if (std::ranges::none_of(successors, &Successor::progress)) {
         wrong = world.unsettled();
         endings.insert(world.ending());
       }
-      for (const Successor& next : successors) visit(next);
+      for (Successor& next : successors) {
+        visit(next);
+        spare_.push_back(std::move(next.world));
+      }
     }
     if (wrong != nullptr) keep_story(wrong);
     path_.pop_back();
@@ -79,6 +82,7 @@ class Search {
   absl::flat_hash_map<uint64_t, std::pair<int, int>>
       seen_;  // The fewest faults, and the last pass.
   std::vector<const Successor*> path_;
+  std::vector<World> spare_;
   std::map<std::string, std::pair<size_t, std::string>> stories_;
 };
 
@@ -127,21 +131,101 @@ TEST(Exploration, OneGuestWhoseRoundIsAborted) {
               IsSupersetOf({"committed", "committed at the second try"}));
 }
 
-TEST(Exploration, TheCommitOfOneGuest) {
-  EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
+TEST(Exploration, OneMortalGuestOnLoan) {
+  EXPECT_THAT(explore({.guests = 1,
+                       .start = Start::kReady,
+                       .faults = 2,
+                       .parts_stand_still = false,
+                       .mortal = true}),
+              IsSupersetOf({"committed", "committed at the second try",
+                            "withdrawn at the second try", "taken back"}));
+}
+
+TEST(Exploration, OneMortalGuestWithoutALoan) {
+  EXPECT_THAT(
+      explore({.guests = 1,
+               .start = Start::kReady,
+               .faults = 2,
+               .parts_stand_still = false,
+               .mortal = true,
+               .lendable = false}),
+      IsSupersetOf({"committed", "committed at the second try", "taken back", "aborted alone"}));
+}
+
+TEST(Exploration, TheCommitOfTwoMortalGuests) {
+  EXPECT_THAT(explore({.guests = 2, .start = Start::kAudited, .faults = 2, .mortal = true}),
+              IsSupersetOf({"committed", "parted", "taken back", "a silent copy ended"}));
+}
+
+TEST(Exploration, TheCommitOfTwoMortalRounds) {
+  EXPECT_THAT(explore({.guests = 2,
+                       .commit_each = true,
+                       .start = Start::kAudited,
+                       .faults = 2,
+                       .mortal = true}),
+              IsSupersetOf({"committed", "parted", "taken back"}));
+}
+
+TEST(Exploration, TheCommitOfOneMortalGuest) {
+  EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 3, .mortal = true}),
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined"}));
 }
 
+TEST(Exploration, TheCommitOfOneGuestWithADisk) {
+  for (const bool each : {false, true}) {
+    EXPECT_THAT(explore({.guests = 1,
+                         .commit_each = each,
+                         .start = Start::kAudited,
+                         .faults = 2,
+                         .disks = true}),
+                IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined"}));
+  }
+}
+
+TEST(Exploration, TheCommitOfOneGuest) {
+  EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
+              IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined",
+                            "a silent copy ended"}));
+}
+
 TEST(Exploration, TheCommitOfTwoGuests) {
-  EXPECT_THAT(
-      explore({.guests = 2, .start = Start::kAudited, .faults = 3}),
-      IsSupersetOf({"committed", "parted", "taken back", "aborted in etcd", "quarantined"}));
+  EXPECT_THAT(explore({.guests = 2, .start = Start::kAudited, .faults = 3}),
+              IsSupersetOf({"a silent copy ended", "committed", "parted", "taken back",
+                            "aborted in etcd", "quarantined"}));
 }
 
 TEST(Exploration, TheCommitOfTwoRounds) {
   EXPECT_THAT(
       explore({.guests = 2, .commit_each = true, .start = Start::kAudited, .faults = 2}),
       IsSupersetOf({"committed", "parted", "taken back", "aborted in etcd", "quarantined"}));
+}
+
+TEST(Exploration, OneGuestWhoseArbiterIsItsDestination) {
+  EXPECT_THAT(
+      explore({.guests = 1, .start = Start::kReady, .faults = 1, .writes = 1, .local = true}),
+      IsSupersetOf({"committed", "taken back", "waits for its arbiter", "forgotten"}));
+}
+
+TEST(Exploration, TheLocalCommitOfOneGuest) {
+  for (const Scope scope :
+       {Scope{.guests = 1, .start = Start::kAudited, .faults = 2, .local = true},
+        Scope{.guests = 1, .start = Start::kAudited, .faults = 2, .mortal = true, .local = true},
+        Scope{.guests = 1, .start = Start::kAudited, .faults = 2, .disks = true, .local = true}}) {
+    EXPECT_THAT(explore(scope),
+                IsSupersetOf({"committed", "taken back", "waits for its arbiter", "forgotten"}));
+  }
+}
+
+TEST(Exploration, TheLocalCommitOfTwoGuests) {
+  for (const bool each : {false, true}) {
+    EXPECT_THAT(
+        explore({.guests = 2,
+                 .commit_each = each,
+                 .start = Start::kAudited,
+                 .faults = each ? 1 : 2,
+                 .local = true}),
+        IsSupersetOf({"committed", "parted", "taken back", "waits for its arbiter", "forgotten"}));
+  }
 }
 
 }  // namespace

@@ -10,9 +10,10 @@ namespace caravan::explore {
 // Finds all that may happen next in one world.
 class World::Explorer {
  public:
-  Explorer(const World& world, int most_faults)
+  Explorer(const World& world, uint64_t fingerprint, int most_faults, std::vector<World>& spare)
       : world_(world),
-        fingerprint_(world.fingerprint()),
+        fingerprint_(fingerprint),
+        spare_(spare),
         may_fail_(world.faults_ < most_faults && anything_at_stake()) {}
 
   std::vector<Successor> run() &&;
@@ -23,7 +24,8 @@ class World::Explorer {
   // The order of steps, and the passing of time.
   static void tidy(World& world);
   bool anything_at_stake() const;
-  bool add(World next, const char* name, bool progress);
+  World copy_of_world();
+  bool add(World&& next, const char* name, bool progress);
   void may(Part actor, const char* name, const Action& action);
   void may(const char* name, const Action& action) { may(actor_, name, action); }
   void may_happen(const char* name, const Action& action);
@@ -43,6 +45,7 @@ class World::Explorer {
   void link_ends(Host<P> World::*side);
   template <typename P>
   void deaths(Host<P> World::*side);
+  void power_cuts();
   bool between_list_and_word() const;
   template <typename P>
   static void restart(World& world, Host<P>& host);
@@ -57,10 +60,13 @@ class World::Explorer {
   bool needs_lease() const;
   static void asks_for_lease(World& world);
   static void report(World& world, const Event& event);
+  void stopping(GuestIndex guest);
   void guest_on_destination(GuestIndex guest);
 
   // What may happen between a host and etcd, and what an operator may order.
   void registry();
+  template <typename P>
+  void hears_of_loss(Host<P> World::*side);
   template <typename P>
   void calls(Host<P> World::*side, size_t index);
   template <typename P>
@@ -90,6 +96,16 @@ class World::Explorer {
     world.step(host, 0, LinkLost{});
   }
 
+  template <typename P>
+  static void quarantine(Host<P>& host, const Guests& guests) {
+    for (const GuestIndex guest : guests) {
+      Copy& copy = host.copies[raw(guest)];
+      if (!copy.awaits_outcome()) continue;
+      copy.standing = Standing::kQuarantined;
+      copy.running = false;
+    }
+  }
+
   static bool has_copies_for(const std::vector<Copy>& copies, uint32_t round) {
     return std::ranges::any_of(copies, [&](const Copy& copy) {
       return copy.whole() && copy.standing != Standing::kResident &&
@@ -99,6 +115,7 @@ class World::Explorer {
 
   const World& world_;
   const uint64_t fingerprint_;
+  std::vector<World>& spare_;
   const bool may_fail_;
   Part actor_{};
   std::set<Part> busy_;  // Those that have a step to take.

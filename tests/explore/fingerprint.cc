@@ -11,7 +11,10 @@ namespace caravan::explore {
 
 uint64_t World::fingerprint() const {
   uint64_t hash = reinterpret_cast<uintptr_t>(violation_);
-  const auto number = [&](uint64_t value) { hash = mix(hash + value + 1); };
+  const auto number = [&](uint64_t value) {
+    hash = (hash + value + 1) * 0x9e3779b97f4a7c15;
+    hash ^= hash >> 32;
+  };
   const auto deadline = [&](Instant at) {
     if (at <= now_ || at == kNever) return number(at == kNever ? 1 : 0);
     number(scope_->start == Start::kReady ? (at - now_).count() : is_soon(at) ? 2 : 3);
@@ -19,8 +22,8 @@ uint64_t World::fingerprint() const {
   const auto all = [&](const auto&... parts) { (walk(parts, number, deadline), ...); };
   all(writes_left_, still_, source_, destination_, link_, etcd_, acknowledged_, refused_,
       leave_revoked_, died_between_list_and_word_ && faults_ == 1,
-      guest_died_before_takeover_ && faults_ == 1);
-  return hash;
+      guest_died_before_takeover_ && faults_ == 1, silent_copy_ended_ && faults_ == 1);
+  return mix(hash);
 }
 
 std::set<Instant> World::deadlines() const {

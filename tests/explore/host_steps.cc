@@ -33,6 +33,17 @@ void World::Explorer::link_ends(Host<P> World::*side) {
   const bool sound = world_.source_.linked && world_.destination_.linked &&
                      !world_.source_.parties.front().protocol.finished();
   sound ? may_fail("the link breaks", lose) : may("the link is closed", lose);
+  // How lately the source was heard matters only to a list that is held back.
+  const auto has_failed = [](const Copy& copy) { return copy.killed || copy.stopped; };
+  if (Host<P>::kPart != Part::kDestination || !sound ||
+      !is<destination_commit::Listing>(
+          world_.destination_.parties.front().protocol.state().commit) ||
+      std::ranges::none_of(world_.destination_.copies, has_failed))
+    return;
+  may_fail("the link is reset", [](World& next) {
+    next.destination_.linked = false;
+    next.step(next.destination_, 0, LinkLost{.heard_at = next.now_});
+  });
 }
 
 template <typename P>
@@ -42,16 +53,21 @@ void World::Explorer::deaths(Host<P> World::*side) {
   const auto restart = [=](World& next) { Explorer::restart(next, next.*side); };
   if (host.life == Life::kDead) return may_happen("the host is back, with nothing", restart);
   if (host.life == Life::kAgentDown) {
-    may("the agent restarts", restart);
     const auto before_leave = [](const Copy& copy) { return copy.memory.before_leave; };
-    if (std::ranges::any_of(host.copies, before_leave)) {
-      may_happen("an agent without etcd resumes the guests that had no leave", [=](World& next) {
-        next.now_ += kLeaseWait;
-        for (Copy& copy : (next.*side).copies) {
-          if (std::exchange(copy.memory.before_leave, false))
-            copy = {Standing::kResident, true, kNever, std::nullopt, copy.memory};
-        }
-      });
+    const bool some_come_home = std::ranges::any_of(host.copies, before_leave);
+    const char* const name = "an agent without etcd resumes the guests that had no leave";
+    const auto resume = [=](World& next) {
+      next.now_ += kLeaseWait;
+      for (Copy& copy : (next.*side).copies) {
+        if (std::exchange(copy.memory.before_leave, false))
+          copy = {Standing::kResident, true, kNever, std::nullopt, copy.memory};
+      }
+    };
+    if (some_come_home && world_.scope_->local) {
+      may(name, resume);
+    } else {
+      if (!kSource || world_.has_arbiter()) may("the agent restarts", restart);
+      if (some_come_home) may_happen(name, resume);
     }
   } else {
     may_fail(kSource ? "the source's agent dies" : "the destination's agent dies",
@@ -62,6 +78,7 @@ void World::Explorer::deaths(Host<P> World::*side) {
     next.crash_agent(next.*side);
     (next.*side).life = Life::kDead;
     std::ranges::fill((next.*side).copies, Copy{.killed = true});
+    std::ranges::fill((next.*side).files, Copy{});
   });
 }
 
@@ -86,6 +103,7 @@ void World::Explorer::restart(World& world, Host<P>& host) {
     if (copy.standing == Standing::kArriving) copy.killed = true;
     if (copy.killed || !copy.whole()) copy = {.killed = copy.killed};
   }
+  if (world.etcd_.lost) return quarantine(host, world.terms_->all_guests());
   for (uint32_t round = 0; host.kPart == Part::kSource && round < world.etcd_.rounds.size();
        ++round) {
     const Keys& keys = world.etcd_.rounds[round];
@@ -108,7 +126,7 @@ void World::Explorer::source() {
   }
 }
 
-// A lent guest's memory outlives its process for as long as the agent lives.
+// A lent guest's memory outlives its process for as long as the agent lives, unless it is mortal.
 void World::Explorer::guest_on_source(GuestIndex guest) {
   const Copy& copy = world_.copy_on(Part::kSource, guest);
   const auto kill = [=](World& next) { next.source_.copies[raw(guest)] = {.killed = true}; };
@@ -117,6 +135,7 @@ void World::Explorer::guest_on_source(GuestIndex guest) {
       next.crash_agent(next.source_);
       kill(next);
     });
+    if (world_.scope_->mortal) may_fail("a guest dies on the source after its handover", kill);
   } else if (copy.whole() && world_.settled_owner(guest)) {
     may_fail("a guest dies on the source", kill);
   }
@@ -126,17 +145,27 @@ void World::Explorer::source_policy(const SourceProtocol& protocol) {
   const auto tell_source = [](Event event) {
     return [=](World& next) { next.step(next.source_, 0, event); };
   };
-  bool ready = readiness_for_handover(protocol, world_.now_) != Readiness::kNone;
+  const Readiness readiness = readiness_for_handover(protocol, world_.now_);
+  bool ready = readiness != Readiness::kNone;
   for (const GuestIndex guest : world_.terms_->all_guests()) {
     if (is<source_loan::Lent>(protocol.loan(guest)))
       may_fail("a guest is wanted back", tell_source(Wanted{guest}));
+    // As Source::mourn_those_at_home does, which comes before any handover.
+    if (world_.scope_->mortal && world_.copy_on(Part::kSource, guest).killed &&
+        is<source_loan::Home, source_loan::Reconciling>(protocol.loan(guest))) {
+      if (!protocol.state().facts.trouble)
+        may("the source misses a guest", tell_source(Died{guest}));
+      continue;
+    }
     // They are alike, so the first that is at home goes first.
     if (!is<source_loan::Home>(protocol.loan(guest)) || !std::exchange(ready, false)) continue;
     if (world_.scope_->start == Start::kAudited)
       return may("the policy gives up", tell_source(GiveUp{}));
-    may("a guest is due", tell_source(Due{guest}));
-    may_fail("a guest is due, without a loan", tell_source(Due{guest, false}));
+    may("a guest is due", tell_source(Due{guest, world_.scope_->lendable}));
+    if (world_.scope_->lendable && readiness > Readiness::kOnlyForLoans)
+      may_fail("a guest is due, without a loan", tell_source(Due{guest, false}));
   }
+  may_fail("the audit stalls", tell_source(Stalled{}));
 }
 
 void World::Explorer::source_receives(std::vector<Message> Link::*lane) {
@@ -188,7 +217,7 @@ void World::Explorer::reconnect() {
 }
 
 // A dial may have been under way whatever the source has heard since. An agent that does not have
-// the migration knows nothing of its commit, and one of an earlier version says `Abort`.
+// the migration knows nothing of its commit, whatever it says.
 void World::Explorer::strangers() {
   const auto& sources = world_.source_.parties;
   if (world_.source_.linked || sources.empty() || sources.front().recovered_round ||
@@ -251,6 +280,47 @@ void World::Explorer::report(World& world, const Event& event) {
   tell(world, world.destination_, event);
 }
 
+// A process matters as it is called, so that is when it stops. Heartbeats then say so to the
+// source, and bring back its word that it has the guest. They take a while to, and so need not have
+// yet.
+void World::Explorer::stopping(GuestIndex guest) {
+  const Party<DestinationProtocol>& party = world_.destination_.parties.front();
+  const Guests& silent = party.protocol.state().facts.signs.silent;
+  if (!world_.copy_on(Part::kDestination, guest).stopped) {
+    if (!party.call || !party.call->answer) return;
+    // The scopes that begin at the audit have the first call too, and far fewer timers.
+    const auto* const decided = std::get_if<Decided>(&*party.call->answer);
+    const bool won = decided != nullptr && decided->outcome == Outcome::kCommit;
+    if (!is<Listed>(*party.call->answer) && !(won && world_.scope_->start == Start::kAudited))
+      return;
+    may_fail("a guest's process stops on the destination", [=](World& next) {
+      next.destination_.copies[raw(guest)].stopped = true;
+      next.step(next.destination_, 0,
+                *std::exchange(next.destination_.parties.front().call, {})->answer);
+    });
+  } else if (!contains(silent, guest)) {
+    may("a guest is found silent", [&](World& next) {
+      next.step(next.destination_, 0, Silent{with(silent, {guest})});
+      if (next.destination_.linked) next.step(next.destination_, 0, Overdue{guest});
+    });
+  } else if (world_.source_.linked) {
+    may_happen("the source hears of a silent guest, and answers", [&](World& next) {
+      next.step(next.source_, 0, Silent{silent});
+      const Party<SourceProtocol>& source = next.source_.parties.front();
+      const Guests held =
+          silent_guests_held(source.protocol, look_at(next.source_.copies, source.members));
+      next.step(next.source_, 0, Silent{});
+      if (!contains(held, guest)) return;
+      if (next.copy_on(Part::kSource, guest).whole()) next.arriving_ = 0;
+      next.step(next.destination_, 0, Held{guest, kNever, kStuckLimit});
+      if (!next.copy_on(Part::kDestination, guest).killed) return;
+      // From here on it is like any that has died.
+      next.step(next.destination_, 0, Answered{{guest}});
+      next.step(next.destination_, 0, Silent{without(silent, {guest})});
+    });
+  }
+}
+
 void World::Explorer::guest_on_destination(GuestIndex guest) {
   const Copy& copy = world_.destination_.copies[raw(guest)];
   if (!copy.whole()) return;
@@ -261,6 +331,7 @@ void World::Explorer::guest_on_destination(GuestIndex guest) {
       next.destination_.local.emplace_back(Died{guest});
   };
   may_fail("a guest dies on the destination", kill);
+  if (copy.standing == Standing::kInDoubt && world_.destination_.linked) stopping(guest);
   // A word may wait for the link, and the agent strikes the dead from it as it leaves.
   const auto is_word = [](const Message& message) { return is<Word>(message.event); };
   if (copy.standing == Standing::kResident && world_.destination_.linked &&
@@ -274,7 +345,7 @@ void World::Explorer::guest_on_destination(GuestIndex guest) {
   }
   if (copy.standing == Standing::kResident || !world_.executes(copy) || world_.writes_left_ == 0)
     return;
-  World next = world_;
+  World next = copy_of_world();
   --next.writes_left_;
   Copy::Memory& memory = next.destination_.copies[raw(guest)].memory;
   ++memory.version;

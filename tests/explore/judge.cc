@@ -64,6 +64,14 @@ void World::judge_end_of_copy(Part host, GuestIndex guest) {
   }
 }
 
+// The source has said that it has the guest. It may have lost it since, but only by a fault.
+void World::judge_kill(GuestIndex guest) {
+  const Copy& copy = copy_on(Part::kDestination, guest);
+  if (copy.standing == Standing::kResident || !copy.stopped)
+    violation_ = "the destination kills a guest that runs";
+  if (!arriving_) violation_ = "the destination kills a copy that the source did not have alive";
+}
+
 // Before the commit, an `abort` may win, and so end the copies that the destination has.
 void World::judge_abort_by_source(uint32_t round) {
   if (round < etcd_.rounds.size() && etcd_.rounds[round].outcome) return;
@@ -87,17 +95,20 @@ const char* World::unsafe() const {
       return "P3: the source runs a guest that has moved";
     if (there.standing == Standing::kResident && !moved)
       return "P3: the destination keeps a guest that is not its own";
-    if (here.standing == Standing::kLent && executes(here) && there.whole())
+    if (here.standing == Standing::kLent && executes(here) && there.whole() &&
+        !(scope_->disks && there.standing == Standing::kQuarantined))
       return "P3: a guest runs ahead on the source, though the destination has a copy";
     if (here.whole() && !moved && here.memory.version < acknowledged_[raw(guest)])
       return "P4: the source's copy lacks a write that a client saw";
     if (end == nullptr || contains(etcd_.deleted, guest)) continue;
+    // A source whose arbiter has forgotten the round says that it does not know, and runs no copy.
+    if (etcd_.lost && end->verdict == Verdict::kUnconfirmed && !executes(here)) continue;
     const bool given_up = is<source_loan::Gone>(source_.parties.front().protocol.loan(guest));
-    // A copy in quarantine says that the source does not know.
     if (given_up ? !etcd_.lists(guest) : moved)
       return "P9: the source is wrong about which guests have moved";
+    // A copy in quarantine says that the destination has lost the guest, which it must have said.
     if (end->verdict == Verdict::kCommitted && !contains(source_.vouched_for, guest) &&
-        here.standing != Standing::kQuarantined && !here.killed)
+        (here.standing != Standing::kQuarantined || !etcd_.has_word_on(guest)) && !here.killed)
       return "P9: the source says `committed` of a guest for which it has no word";
   }
   return nullptr;
@@ -116,8 +127,23 @@ void World::judge_need_of_operator() {
   if (faults_ <= 1 && !died_between_list_and_word_) violation_ = "a single fault needs an operator";
 }
 
+// What a local move costs: the copies that have leave wait for the destination, or for an operator.
+const char* World::unsettled_without_arbiter() const {
+  for (const Part host : {Part::kSource, Part::kDestination}) {
+    for (const GuestIndex guest : terms_->all_guests()) {
+      const Copy& copy = copy_on(host, guest);
+      if (!copy.whole() || (copy.standing == Standing::kResident && executes(copy))) continue;
+      if (!copy.round) return "P4: a guest that has no leave waits for the arbiter";
+      if (has_arbiter() && copy.standing != Standing::kQuarantined)
+        return "a copy waits for an arbiter that has forgotten it";
+    }
+  }
+  return nullptr;
+}
+
 // A host that has died may be gone for good.
 const char* World::unsettled() const {
+  if (!has_arbiter() || etcd_.lost) return unsettled_without_arbiter();
   if (!finished(destination_)) return "the destination never finishes";
   // A source that has lost all of a round leaves the outcome to the destination, which may have it.
   const bool defers = destination_.life == Life::kDead &&
@@ -128,7 +154,9 @@ const char* World::unsettled() const {
     for (const GuestIndex guest : terms_->all_guests()) {
       const Copy& copy = copy_on(host, guest);
       if (copy.standing == Standing::kQuarantined) {
-        if (copy_on(peer_of(host), guest).whole() || contains(etcd_.deleted, guest))
+        if (has_doubtful_disk(guest)) continue;
+        if (copy_on(peer_of(host), guest).whole() || contains(etcd_.deleted, guest) ||
+            (host == Part::kSource && etcd_.refuses(guest)))
           return "P5: a copy stays in quarantine for no reason";
       } else if (copy.whole() && (copy.standing != Standing::kResident || !executes(copy))) {
         return "a whole copy neither runs nor is in quarantine";
@@ -139,7 +167,7 @@ const char* World::unsettled() const {
   if (faults_ <= 1 && needs_operator() && !died_between_list_and_word_)
     return "a single fault needs an operator";
   if (!parted() || terms_->commit_each) return nullptr;
-  if (faults_ == 1 && guest_died_before_takeover_)
+  if (faults_ == 1 && (guest_died_before_takeover_ || silent_copy_ended_))
     return "P8: the group is parted by a death that came before the takeover";
   if (std::ranges::none_of(source_.copies, &Copy::killed) &&
       std::ranges::none_of(destination_.copies, &Copy::killed))
@@ -149,8 +177,10 @@ const char* World::unsettled() const {
 
 std::string World::ending() const {
   const auto any = [&](auto wanted) { return std::ranges::any_of(etcd_.rounds, wanted); };
-  if (needs_operator()) return "quarantined";
+  if (!has_arbiter() && has(source_.copies, Standing::kLent)) return "waits for its arbiter";
+  if (needs_operator()) return etcd_.lost ? "forgotten" : "quarantined";
   if (parted()) return "parted";
+  if (silent_copy_ended_ && faults_ == 1) return "a silent copy ended";
   const Guests all = terms_->all_guests();
   if (std::ranges::all_of(
           all, [&](GuestIndex guest) { return settled_owner(guest) == Part::kDestination; }))

@@ -7,6 +7,18 @@
 namespace caravan::explore {
 
 void World::Explorer::registry() {
+  if (!world_.has_arbiter()) {
+    return may_happen("the arbiter's file is lost", [](World& next) {
+      next.etcd_.lost = true;
+      next.etcd_.orphans.clear();
+    });
+  }
+  if (world_.etcd_.lost) {
+    actor_ = Part::kSource;
+    hears_of_loss(&World::source_);
+    actor_ = Part::kDestination;
+    return hears_of_loss(&World::destination_);
+  }
   actor_ = Part::kSource;
   for (size_t i = 0; i < world_.source_.parties.size(); ++i) calls(&World::source_, i);
   source_closes_records();
@@ -16,7 +28,7 @@ void World::Explorer::registry() {
   for (size_t i = 0; i < world_.etcd_.orphans.size(); ++i) {
     for (const bool takes_effect : {false, true}) {
       may(Part::kEtcd, "a late request ends", [=](World& next) {
-        std::vector<Call>& orphans = next.etcd_.orphans;
+        std::vector<EtcdCall>& orphans = next.etcd_.orphans;
         if (takes_effect) next.etcd_.serve(orphans[i]);
         orphans.erase(orphans.begin() + static_cast<ptrdiff_t>(i));
       });
@@ -24,16 +36,37 @@ void World::Explorer::registry() {
   }
 }
 
+// A Driver tells its protocol so, and a Settlement quarantines its copies.
+template <typename P>
+void World::Explorer::hears_of_loss(Host<P> World::*side) {
+  const Host<P>& host = world_.*side;
+  for (size_t i = 0; i < host.parties.size(); ++i) {
+    const Party<P>& party = host.parties[i];
+    if (party.call && party.call->answer) {
+      calls(side, i);
+    } else if (party.call || request_of(host, party)) {
+      may(Part::kEtcd, "the arbiter has forgotten it", [&](World& next) {
+        Host<P>& told = next.*side;
+        told.parties[i].call.reset();
+        if (!party.recovered_round) return next.step(told, i, Forgotten{});
+        quarantine(told, pop(told.parties, i).members);
+      });
+    }
+  }
+}
+
 template <typename P>
 void World::Explorer::calls(Host<P> World::*side, size_t index) {
-  const auto call = [=](World& world) -> std::optional<Call>& {
+  const auto call = [=](World& world) -> std::optional<EtcdCall>& {
     return (world.*side).parties[index].call;
   };
-  const std::optional<Call>& now = (world_.*side).parties[index].call;
+  const std::optional<EtcdCall>& now = (world_.*side).parties[index].call;
   if (!now) return new_call(side, index);
   if (!now->answer) {
-    may(Part::kEtcd, "etcd takes a request",
-        [&](World& next) { call(next)->answer = next.etcd_.serve(*now); });
+    may(Part::kEtcd, "etcd takes a request", [&](World& next) {
+      call(next)->answer = next.etcd_.serve(*now);
+      if (is<Recorded>(*call(next)->answer)) next.secure_disks(*call(next));
+    });
     may_fail("a request is late", [&](World& next) {
       next.etcd_.orphans.push_back(*now);
       call(next).reset();
@@ -43,13 +76,13 @@ void World::Explorer::calls(Host<P> World::*side, size_t index) {
       call(next).reset();
       next.step(next.*side, index, *now->answer);
     });
-    const auto* const listed = std::get_if<Listed>(&*now->answer);
-    if (listed != nullptr && Host<P>::kPart == Part::kDestination && (world_.*side).linked) {
-      may_fail("a guest is silent as the list comes", [&](World& next) {
-        Listed answer = *listed;
-        answer.silent = answer.arrivals;
+    if (is<Recorded>(*now->answer) && world_.source_.linked) {
+      may_fail("the destination has no etcd for a while", [&](World& next) {
         call(next).reset();
-        next.step(next.*side, index, answer);
+        for (const Event& event : {Event(PeerRegistry{true}), *now->answer, Event(PeerRegistry{})})
+          next.step(next.*side, index, event);
+        if (next.link_.forward.size() > world_.link_.forward.size())
+          next.violation_ = "leave is given to a destination that cannot commit";
       });
     }
     may_fail("an answer is lost", [&](World& next) { call(next).reset(); });
@@ -65,18 +98,22 @@ void World::Explorer::new_call(Host<P> World::*side, size_t index) {
       std::visit(Cases{[](Probe) { return 0U; }, [](CheckPeer) { return 0U; },
                        [](const auto& each) { return each.round.number; }},
                  *request));
-  const Call call{Host<P>::kPart, round, for_etcd(*request, party.members)};
+  const EtcdCall call{Host<P>::kPart, round, for_etcd(*request, party.members)};
   if (is<Probe, Read>(*request)) {
-    World told = world_;
+    World told = copy_of_world();
     const Event answer = told.etcd_.serve(call);
     told.step(told.*side, index, answer);
-    if (told.fingerprint() == fingerprint_) return;  // It is made again, until it brings news.
+    const bool news = told.fingerprint() != fingerprint_;
+    spare_.push_back(std::move(told));
+    if (!news) return;  // It is made again, until it brings news.
     return may(Part::kEtcd, "etcd is read", [&](World& next) {
       (next.*side).parties[index].call = {call.by, round, call.request, answer};
+      next.secure_disks(call);
     });
   }
   may("a request leaves", [&](World& next) {
     (next.*side).parties[index].call = call;
+    next.secure_disks(call);
     if (const auto* vouch = std::get_if<Vouch>(&call.request))
       next.judge_word(call.by, vouch->word);
     const auto* const decide = std::get_if<Decide>(&call.request);
@@ -139,7 +176,7 @@ void World::Explorer::operators() {
     }
   };
   // Nothing else ends the wait for a destination that is gone for good.
-  if (world_.destination_.life == Life::kDead &&
+  if (world_.destination_.life == Life::kDead && world_.has_arbiter() &&
       std::ranges::none_of(found_, &Successor::progress) &&
       std::ranges::any_of(world_.source_.copies, &Copy::awaits_outcome)) {
     return may("an operator cancels at last", [&](World& next) {

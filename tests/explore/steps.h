@@ -59,15 +59,26 @@ void World::step(Host<P>& host, size_t index, const Event& event) {
 
   Party<P>& party = host.parties[index];
   const Guests& members = party.members;
+  Answered answered;
   for (const Effect& effect :
        party.protocol.step(party.recovered_round ? for_party(event, members) : event, now_,
                            look_at(host.copies, members))) {
-    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect, SendHome>(effect)) continue;
+    if (is<HangUp>(effect)) host.linked = false;
+    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect, SendHome, HangUp>(effect))
+      continue;
+    if (const auto* call = std::get_if<Call>(&effect)) {
+      if (!host.copies[raw(members[raw(call->guest)])].stopped)
+        answered.guests.push_back(call->guest);
+      continue;
+    }
     if (is<Send>(effect) && (!host.linked || party.recovered_round)) continue;
     const GuestIndex* const guest = guest_in(effect);
     carry_out(host, effect, guest != nullptr ? members[raw(*guest)] : GuestIndex{0});
     if (crash_after_ && --*crash_after_ == 0) return crash_agent(host);
   }
+  // A process answers at once, since one that is slow is no different from a slow etcd. If it has
+  // died, it did so just after its answer.
+  if (!answered.guests.empty() && !party.recovered_round) step(host, index, answered);
 }
 
 template <typename P>
@@ -75,6 +86,7 @@ void World::crash_agent(Host<P>& host) {
   for (const Party<P>& party : host.parties) {
     if (party.call && !party.call->answer) etcd_.orphans.push_back(*party.call);
   }
+  for (Copy& copy : host.copies) copy.stopped = false;  // The next agent calls nobody.
   host.parties.clear();
   host.local.clear();
   host.linked = false;

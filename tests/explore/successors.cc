@@ -10,6 +10,7 @@ namespace caravan::explore {
 std::vector<Successor> World::Explorer::run() && {
   step_in_any_order();
   if (!found_.empty()) return std::move(found_);
+  found_.reserve(8);
   actor_ = Part::kSource;
   source();
   reconnect();
@@ -19,6 +20,7 @@ std::vector<Successor> World::Explorer::run() && {
   registry();
   time();
   operators();
+  power_cuts();
   return std::move(found_);
 }
 
@@ -26,7 +28,7 @@ void World::Explorer::tidy(World& world) {
   world.crash_after_.reset();
   world.arriving_.reset();
   std::erase_if(world.etcd_.orphans,
-                [&](const Call& call) { return !world.etcd_.would_write(call); });
+                [&](const EtcdCall& call) { return !world.etcd_.would_write(call); });
   if (!world.destination_.linked) world.link_.forward.clear();
   if (!world.source_.linked) world.link_.back = world.link_.bulk_back = {};
 }
@@ -40,18 +42,32 @@ bool World::Explorer::anything_at_stake() const {
          std::ranges::any_of(world_.destination_.copies, waits);
 }
 
-bool World::Explorer::add(World next, const char* name, bool progress) {
+World World::Explorer::copy_of_world() {
+  if (spare_.empty()) return world_;
+  World copy = std::move(spare_.back());
+  spare_.pop_back();
+  copy = world_;
+  return copy;
+}
+
+bool World::Explorer::add(World&& next, const char* name, bool progress) {
   tidy(next);
   const uint64_t fingerprint = next.fingerprint();
-  if (fingerprint == fingerprint_) return false;
+  if (fingerprint == fingerprint_) {
+    spare_.push_back(std::move(next));
+    return false;
+  }
   found_.push_back({std::move(next), name, fingerprint, progress});
   return true;
 }
 
 // It may also be cut short by the agent's death, after any of its effects.
 void World::Explorer::may(Part actor, const char* name, const Action& action) {
-  World next = world_;
+  if (world_.scope_->local && actor == Part::kEtcd) actor = Part::kDestination;
+  World next = copy_of_world();
+  next.crash_after_ = SIZE_MAX;
   action(next);
+  const size_t all_effects = SIZE_MAX - *next.crash_after_;
   if (add(std::move(next), name, /*progress=*/true)) {
     busy_.insert(actor);
     Successor& added = found_.back();
@@ -60,13 +76,12 @@ void World::Explorer::may(Part actor, const char* name, const Action& action) {
       added.fingerprint = added.world.fingerprint();
     }
   }
-  for (size_t effects = 1; may_fail_; ++effects) {
-    next = world_;
+  for (size_t effects = 1; may_fail_ && effects <= all_effects; ++effects) {
+    next = copy_of_world();
     ++next.faults_;
     next.still_.reset();
     next.crash_after_ = effects;
     action(next);
-    if (*next.crash_after_ > 0) return;
     add(std::move(next),
         actor_ == Part::kSource ? "the source's agent dies within a step"
                                 : "the destination's agent dies within a step",
@@ -76,14 +91,14 @@ void World::Explorer::may(Part actor, const char* name, const Action& action) {
 
 // It need not, but it is no fault of its own.
 void World::Explorer::may_happen(const char* name, const Action& action) {
-  World next = world_;
+  World next = copy_of_world();
   action(next);
   add(std::move(next), name, /*progress=*/false);
 }
 
 void World::Explorer::may_fail(const char* name, const Action& action) {
   if (!may_fail_) return;
-  World next = world_;
+  World next = copy_of_world();
   ++next.faults_;
   action(next);
   add(std::move(next), name, /*progress=*/false);
@@ -93,7 +108,7 @@ void World::Explorer::may_fail(const char* name, const Action& action) {
 void World::Explorer::step_in_any_order() {
   const auto take = [&](Part actor, const char* name, const Action& action) {
     if (!found_.empty() || world_.still_ == actor) return;
-    World next = world_;
+    World next = copy_of_world();
     action(next);
     add(std::move(next), name, /*progress=*/true);
   };
@@ -165,7 +180,7 @@ void World::Explorer::time() {
   constexpr std::array kFaults{"the source stands still", "the destination stands still",
                                "etcd is away"};
   if (still && still != world_.still_) return may_fail(kFaults.at(raw(*still)), pass);
-  World next = world_;
+  World next = copy_of_world();
   pass(next);
   add(std::move(next), "time passes", /*progress=*/!still);
 }
@@ -177,8 +192,9 @@ bool World::Explorer::falls_silent(Host<P> World::*side) {
   return true;
 }
 
-std::vector<Successor> World::successors(int most_faults) const {
-  return Explorer(*this, most_faults).run();
+std::vector<Successor> World::successors(uint64_t fingerprint, int most_faults,
+                                         std::vector<World>& spare) const {
+  return Explorer(*this, fingerprint, most_faults, spare).run();
 }
 
 }  // namespace caravan::explore

@@ -22,6 +22,8 @@ void walk(const T& value, const auto& number, const auto& deadline) {
     number(value.granting);
     number(value.awaits_registry);
     into(value.headway);
+    number(value.stalls);
+    deadline(value.suspect_until);
   } else if constexpr (In<T, source_commit::Recording, source_commit::Abandoning>) {
     into(value.progress);
     into(value.round);

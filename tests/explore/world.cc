@@ -62,6 +62,7 @@ World::World(const Scope& scope)
   destination_.copies.assign(guests, {Standing::kArriving, false, Instant{}});
   destination_.parties.push_back({DestinationProtocol(*terms_), all});
   etcd_.rounds = {{all}};
+  if (scope.disks) source_.files = destination_.files = std::vector<Copy>(guests);
   for (const Event& event : {Event(Offered{}), Event(Admitted{}), Event(Built{})}) {
     step(source_, 0, event);
     step(destination_, 0, event);
@@ -73,7 +74,7 @@ void World::lend_and_audit() {
   const Guests all = terms_->all_guests();
   step(source_, 0, Renew{now_, kShortestLease});
   for (const GuestIndex guest : all) {
-    step(source_, 0, Due{guest});
+    step(source_, 0, Due{guest, scope_->lendable});
     step(source_, 0, Paused{guest});
   }
   for (const Message& message : link_.forward) step(destination_, 0, message.event);
@@ -144,9 +145,14 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
             acknowledged_[raw(guest)] = ++memory.version;
           },
           [&](Quarantine) {
-            if (copy.running) violation_ = "a guest that runs ahead is put in quarantine";
+            if (copy.running && !etcd_.lost)
+              violation_ = "a guest that runs ahead is put in quarantine";
             if (copy.whole())
               copy = {Standing::kQuarantined, false, kNever, copy.round, {memory.version}};
+          },
+          [&](Reinstate) {
+            if (copy.standing == Standing::kQuarantined)
+              copy = {Standing::kResident, true, kNever, std::nullopt, memory};
           },
           [&](In<Retire, Destroy, Discard> auto) {
             judge_end_of_copy(Part::kSource, guest);
@@ -168,6 +174,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
   };
   const auto destroy = [&] {
     judge_end_of_copy(Part::kDestination, guest);
+    copy.stopped = false;
     copy.standing = Standing::kNone;  // It may execute until it says that it has stopped.
     report(Paused{guest});
   };
@@ -208,6 +215,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                      violation_ = "a guest is rolled back while its leave may stand";
                    leave_revoked_ |= std::exchange(copy.round, std::nullopt).has_value();
                    if (copy.whole()) copy.standing = Standing::kArriving;
+                   copy.stopped = false;
                    memory.reply_awaits = 0;
                    std::erase_if(host.local, [&](const Event& event) {
                      return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;
@@ -220,12 +228,20 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                  },
                  [&](Resume) {
                    if (copy.killed) return;
+                   if (copy.stopped && faults_ == 1)
+                     violation_ = "P4: a stopped process is taken over, though the source is there";
                    copy = {Standing::kResident, true, kNever, std::nullopt, {memory.version}};
                    acknowledged_[raw(guest)] = ++memory.version;  // Its clients no longer wait.
                  },
                  [&](Quarantine) {
                    if (copy.whole()) copy.standing = Standing::kQuarantined;
                    report(Paused{guest});
+                 },
+                 [&](Kill) {
+                   judge_kill(guest);
+                   copy = {.killed = true};
+                   silent_copy_ended_ = true;
+                   report(Died{guest});
                  },
                  [&](Discard) { destroy(); },
                  [&](Destroy) { destroy(); },
@@ -247,6 +263,7 @@ void World::take_checkpoint(GuestIndex guest, bool last) {
 // What a destination without a last word tells a source that dials again. The agent waits until the
 // whole migration is settled, and so says no more than this.
 Guests World::dead_by_etcd() const {
+  if (etcd_.lost) return {};
   Guests dead = without(terms_->all_guests(), etcd_.deleted);
   std::erase_if(dead, [&](GuestIndex guest) {
     const Copy& copy = copy_on(Part::kDestination, guest);

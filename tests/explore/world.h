@@ -40,6 +40,7 @@ struct Copy {
   Memory memory;
   bool killed = false;   // By a fault, and not by the protocol.
   uint16_t attempt = 0;  // With its round.
+  bool stopped = false;  // Its process answers no call, and is never woken in time.
 
   bool whole() const { return standing != Standing::kNone; }
   bool awaits_outcome() const {
@@ -48,7 +49,7 @@ struct Copy {
 };
 
 // A request that etcd has yet to take, or its answer on the way back.
-struct Call {
+struct EtcdCall {
   Part by;
   uint32_t round;
   Request request;
@@ -62,7 +63,7 @@ struct Party {
   P protocol;
   Guests members;
   std::optional<uint32_t> recovered_round;
-  std::optional<Call> call;
+  std::optional<EtcdCall> call;
 };
 
 template <typename P>
@@ -75,7 +76,8 @@ struct Host {
   Life life = Life::kUp;
   bool linked = true;
   std::vector<Event> local;  // What its guests have yet to tell the agent, in any order.
-  Guests vouched_for;  // For the judge: it has had the other host's word that these are alive.
+  Guests vouched_for;       // For the judge: it has had the other host's word that these are alive.
+  std::vector<Copy> files;  // If guests have disks: the round that each one's file names.
 };
 
 // What etcd holds of a round that has a record.
@@ -97,14 +99,19 @@ struct Keys {
 
 struct Etcd {
   std::vector<Keys> rounds;
-  std::vector<Call> orphans;  // Nobody waits for these any more, but they may still take effect.
+  std::vector<EtcdCall>
+      orphans;  // Nobody waits for these any more, but they may still take effect.
   Guests deleted;
   Guests reclaimed;
+  bool lost = false;  // Only the judge still sees the keys.
 
-  Event serve(const Call& call);
-  bool would_write(const Call& call) const;
+  Event serve(const EtcdCall& call);
+  bool would_write(const EtcdCall& call) const;
   void new_incarnation(Part host);
   bool lists(GuestIndex guest) const;
+  // These two are of the destination's word.
+  bool has_word_on(GuestIndex guest) const;
+  bool refuses(GuestIndex guest) const;
   bool voids_leave_of(const Copy& copy) const;
 };
 
@@ -136,6 +143,12 @@ struct Scope {
   int faults;
   int writes = 0;                 // By clients, to a guest on loan.
   bool parts_stand_still = true;  // Or else only the whole world does.
+  bool mortal = false;            // Their memory dies with their processes.
+  bool lendable = true;
+  bool disks = false;  // They outlast a power cut.
+  // The destination's agent takes the place of etcd. It stands still and dies with that, and has
+  // its keys again after a restart, unless its file is lost.
+  bool local = false;
 };
 
 struct Successor;
@@ -145,7 +158,9 @@ class World {
   explicit World(const Scope& scope);  // The scope must outlive it.
 
   // Every other world that can follow this one with no more than so many faults in all.
-  std::vector<Successor> successors(int most_faults) const;
+  // Copies are made over the `spare` worlds, whose memory saves a third of the time.
+  std::vector<Successor> successors(uint64_t fingerprint, int most_faults,
+                                    std::vector<World>& spare) const;
   int faults() const { return faults_; }
 
   // Equal for worlds that differ only in how much time has passed, and how many faults it took.
@@ -174,19 +189,24 @@ class World {
   void take_up(Host<DestinationProtocol>& host, uint32_t round);
   void lend_and_audit();
   Guests dead_by_etcd() const;
+  void secure_disks(const EtcdCall& call);
 
   // The judge.
   void judge_word(Part host, const Word& word);
   void judge_end_of_copy(Part host, GuestIndex guest);
+  void judge_kill(GuestIndex guest);
   void judge_abort_by_source(uint32_t round);
   std::optional<Part> settled_owner(GuestIndex guest) const;
+  const char* unsettled_without_arbiter() const;
   bool parted() const;
+  bool has_doubtful_disk(GuestIndex guest) const;
   bool needs_operator() const;
   void judge_need_of_operator();
 
   const Copy& copy_on(Part host, GuestIndex guest) const {
     return (host == Part::kSource ? source_.copies : destination_.copies)[raw(guest)];
   }
+  bool has_arbiter() const { return !scope_->local || destination_.life == Life::kUp; }
   bool executes(const Copy& copy) const { return copy.running && now_ < copy.lease_end; }
   std::set<Instant> deadlines() const;
   bool is_soon(Instant at) const { return at - now_ <= kSilenceLimit; }
@@ -208,10 +228,12 @@ class World {
   // left, or a guest that it had taken over has, and its word had yet to leave.
   bool died_between_list_and_word_ = false;
   bool guest_died_before_takeover_ = false;  // On the destination. The group should go back whole.
+  bool silent_copy_ended_ = false;           // Likewise.
   bool leave_revoked_ = false;  // A guest has been given back after its round was aborted.
   const char* violation_ = nullptr;
 
-  std::optional<uint64_t> arriving_;  // The version in the message that is being received.
+  // The version in the message that is being received. A Held has one if it is true.
+  std::optional<uint64_t> arriving_;
   // The agent dies once it has carried out this many more effects.
   std::optional<size_t> crash_after_;
 };

@@ -91,14 +91,6 @@ TEST_F(Sounding, AHeartbeatGoesAheadOfTheCopy) {
   EXPECT_EQ(outcome().state(), api::Migration::COMMITTED);
 }
 
-TEST_F(Sounding, ButNotToADestinationOfAnEarlierRelease) {
-  begin();
-  intercept(wire::Header::kAccept).mutable_accept()->clear_sounds_path();
-  deliver_accept();
-  EXPECT_TRUE(sends(Exchange::kBulkForward));
-  EXPECT_EQ(outcome().state(), api::Migration::COMMITTED);
-}
-
 TEST_F(HostilePeer, CannotFillAZeroPageOfAHeldTemplate) {
   // The source's own copy of the template is forged, so that the audit passes.
   TemplateIndex& forged = hosts_.source.host().store().templates();

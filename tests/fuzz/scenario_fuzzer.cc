@@ -1,7 +1,7 @@
 // The scenario parser. Whatever it accepts must be something that a guest can boot from.
 
 #include "base/check.h"
-#include "hypervisor/simulated/abi/control_block.h"
+#include "hypervisor/process/abi/control_block.h"
 #include "hypervisor/simulated/scenario/layout.h"
 #include "hypervisor/simulated/scenario/scenario.h"
 

@@ -4,9 +4,9 @@
 #include <cstring>
 
 #include "base/random.h"
+#include "hypervisor/process/instance.h"
 #include "hypervisor/recount.h"
 #include "hypervisor/simulated/guest/mmu.h"
-#include "hypervisor/simulated/instance.h"
 
 namespace caravan {
 namespace {
@@ -15,7 +15,7 @@ constexpr std::string_view kSecret = "a secret";
 constexpr PageNumber kSecretPage{Victim::kGuestPages - 1};
 constexpr PageNumber kSparePage{Victim::kGuestPages - 2};
 
-ControlBlock& control_of(const Vm& vm) { return SimulatedGuest::of(vm).region().control(); }
+ControlBlock& control_of(const Vm& vm) { return ProcessGuest::of(vm).region().control(); }
 
 class Puppet final : public GuestProcess {
  public:
@@ -48,7 +48,7 @@ Victim::Victim(World& world, uint32_t capacity)
   resident_ = add_guest("resident");
   const FrameId own = add_frame(pins, 0);
   hide_secret(own);
-  SimulatedGuest::of(*resident_).frames().map(kSecretPage, {own, true});
+  ProcessGuest::of(*resident_).frames().map(kSecretPage, {own, true});
   resident_digest_ = digest_of_resident();
   frames_at_rest_ = store_.used();
   hide_secret_in_free_frames();
@@ -64,7 +64,7 @@ std::shared_ptr<Vm> Victim::add_guest(const std::string& name) {
   std::shared_ptr<Vm> vm =
       *host_.create({name, VmId{1}, Epoch{1}, kGuestPages, "", Standing::kResident});
   for (uint32_t page = 0; page < kHeldPages; ++page) {
-    SimulatedGuest::of(*vm).frames().map(PageNumber{page}, {held_[page]});
+    ProcessGuest::of(*vm).frames().map(PageNumber{page}, {held_[page]});
   }
   CHECK(host_.launch(vm).ok());
   vm->start();
@@ -84,7 +84,7 @@ void Victim::touch(Vm& vm, PageNumber page, Access access) {
       !control.gate.try_enter()) {
     return;
   }
-  Mmu memory(SimulatedGuest::of(vm).region(), store_.arena());
+  Mmu memory(ProcessGuest::of(vm).region(), store_.arena());
   const bool exists = raw(page) < memory.pages();
   if (exists && access != Access::kRead && memory.writable(page) != nullptr) {
     memory.writable(page)[kPageBytes - 1] ^= std::byte{1};
@@ -102,7 +102,7 @@ void Victim::touch(Vm& vm, PageNumber page, Access access) {
 void Victim::grow_resident() {
   touch(*resident_, kSparePage, Access::kWrite);
   control_of(*resident_).workload_faults.count = 0;
-  SimulatedGuest::of(*resident_).frames().map(kSparePage, {kZeroFrame});
+  ProcessGuest::of(*resident_).frames().map(kSparePage, {kZeroFrame});
 }
 
 void Victim::check_intact() {
@@ -112,7 +112,7 @@ void Victim::check_intact() {
   for (const auto& [name, vm] : host_.vms()) {
     if (vm == resident_) continue;
     for (uint32_t page = 0; page < std::min(vm->memory().pages(), 2 * kGuestPages); ++page) {
-      const FrameId frame = SimulatedGuest::of(*vm).frames().at(PageNumber{page}).frame;
+      const FrameId frame = ProcessGuest::of(*vm).frames().at(PageNumber{page}).frame;
       if (!store_.arena().absent(frame)) check_not_secret(store_.arena().read(frame));
     }
   }
@@ -147,7 +147,7 @@ void Victim::hide_secret_in_free_frames() {
 uint64_t Victim::digest_of_resident() const {
   uint64_t digest = 0;
   for (uint32_t page = 0; page < kGuestPages; ++page) {
-    const FrameId frame = SimulatedGuest::of(*resident_).frames().at(PageNumber{page}).frame;
+    const FrameId frame = ProcessGuest::of(*resident_).frames().at(PageNumber{page}).frame;
     CHECK(!store_.arena().absent(frame));
     digest = hash_bytes(store_.arena().read(frame), digest);
   }

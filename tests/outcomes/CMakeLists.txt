@@ -3,6 +3,7 @@ if(CARAVAN_SANITIZE)
   return()
 endif()
 
+caravan_simulated_time()
 caravan_library(outcomes USES caravan::sim)
 
 add_executable(simulate-drain main.cc)

@@ -3,17 +3,12 @@ if(CARAVAN_SANITIZE STREQUAL "thread")
   return()
 endif()
 
+caravan_simulated_time()
 find_package(Boost REQUIRED COMPONENTS context)
 caravan_library(sim USES caravan::host caravan::simulated caravan::guest Boost::context)
 target_include_directories(caravan_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_options(caravan_sim INTERFACE
   LINKER:--wrap=_ZN7caravan10FrameStore7releaseENS_7FrameIdE)  # See table_watch.h.
-target_link_options(caravan_sim INTERFACE  # See random_planner.h.
-  LINKER:--wrap=_ZN7caravan6policy7Planner6reviewERKNS0_9SituationE
-  LINKER:--wrap=_ZN7caravan6policy7Planner3dueERKNS0_9SituationE
-  LINKER:--wrap=_ZNK7caravan6policy7Planner5lendsERKNS0_9SituationE
-  LINKER:--wrap=_ZNK7caravan6policy7Planner6rationERKNS0_9SituationE
-  LINKER:--wrap=_ZN7caravan6policy7Planner10next_pagesERKNS0_9SituationEm)
 
 add_executable(simulate main.cc)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
@@ -27,9 +22,9 @@ else()
   add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 10000 --all-paths)
   add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 1500 --random-planner)
 endif()
-cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
+# Each uses every core, but need not have them to itself.
 set_tests_properties(Simulation.EveryPromiseHolds Simulation.APlannerCanCostOnlyTime
-  PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+  PROPERTIES COST 1000 TIMEOUT ${caravan_test_timeout})
 
 # Two runs of the program, so that nothing may hang on addresses, the real time or the other seeds.
 add_test(NAME Simulation.ASeedReplaysExactly COMMAND sh -c

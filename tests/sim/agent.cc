@@ -6,7 +6,9 @@
 
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
-#include "hypervisor/simulated/instance.h"
+#include "agent/host/sync_loop.h"
+#include "agent/host/template_reports.h"
+#include "hypervisor/process/instance.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -74,11 +76,24 @@ Agent::Agent(Machine& machine)
     : machine_(machine),
       scheduler_(machine.world().scheduler),
       process_{machine.clock()},
-      registry_(machine.world().etcd.connect(machine.name())) {}
+      registry_(machine.name(), machine.world().etcd.connect_host(machine.name())) {}
 
 void Agent::live() {
   const auto expect = [&](const Status& status) {
     if (status.ok() || status.code() == Code::kUnavailable) return status.ok();
+    // A stale read may be from before the host rejoined.
+    if (absl::IsFailedPrecondition(status) && serving_ && machine_.world().etcd.restored())
+      return false;
+    // A second restore can bring back a higher incarnation than the first gave out. The agent
+    // takes itself for replaced and quits, and its service manager starts another.
+    if (absl::IsAborted(status) && machine_.world().etcd.restores() > 1) {
+      scheduler_.spawn([this] {
+        if (process_.dead) return;
+        machine_.kill_agent();
+        machine_.restart();
+      });
+      sleep(kForever);
+    }
     machine_.world().chronicle.violation("the agent on {} has to quit: {}", machine_.name(),
                                          message_of(status));
     return false;
@@ -101,22 +116,23 @@ void Agent::live() {
   host_.emplace(Host{*this, *this, *hypervisor_, registry_, *self});
   templates_.emplace(*host_, machine_.disk);
   migrations_.emplace(*host_);
-  Reconciler reconciler(*host_);
+  saves_.emplace(SaveSite{*host_, machine_.save_disk}, *migrations_).recover();
+  SyncLoop loop(*host_);
+  TemplateReports template_reports(*host_, *templates_, loop);
+  Reconciler reconciler(*host_, loop);
   insist([&] { return migrations_->recover(); });
   insist([&] { return reconciler.reconcile(); });
-  insist([&] { return templates_->restore(); });
+  insist([&] { return template_reports.restore(); });
+  saves_->note_registered();
   spawn("templates", [this] {
     while (true) sleep(templates_->repair_files());
   });
   machine_.world().network.listen(machine_.name(), process_,
                                   std::bind_front(&Migrations::receive, &*migrations_));
   serving_ = true;
-  while (true) {
-    sleep(Registry::kAliveInterval);
-    const bool alive = expect(registry_.keep_alive(*self));
-    host_->note_registry(alive);
-    if (alive) reconciler.attend();
-  }
+  loop.add({.ended = expect});
+  loop.run().IgnoreError();
+  while (true) sleep(kForever);
 }
 
 void Agent::take_over_host() {
@@ -133,8 +149,8 @@ void Agent::take_over_host() {
     if (orphan->is(Standing::kInDoubt)) chronicle.reach("an agent adopted a guest in doubt");
     if (orphan->applying_checkpoint()) chronicle.reach("an agent adopted half of a checkpoint");
     machine_.world().custody.agent_adopts(*orphan);
-    if (const auto vm = SimulatedGuest::adopt(*hypervisor_, reopen(orphan->region())))
-      SimulatedGuest::of(*vm).attach(watch(vm, *orphan));
+    if (const auto vm = take_over(*hypervisor_, reopen(orphan->region())))
+      ProcessGuest::of(*vm).attach(watch(vm, *orphan));
   }
   hypervisor_->finish_adoption();
 }
@@ -175,8 +191,7 @@ Result<std::unique_ptr<GuestProcess>> Agent::start_process(const std::shared_ptr
   if (machine_.starts_no_process) return error(Code::kInternal, "cannot start a process");
   Copy* copy = nullptr;
   unlocked([&] {
-    copy =
-        &machine_.add_copy(reopen(SimulatedGuest::of(*vm).region()), hypervisor_->store().arena());
+    copy = &machine_.add_copy(reopen(ProcessGuest::of(*vm).region()), hypervisor_->store().arena());
   });
   machine_.world().custody.launch_ended(*copy);
   return watch(vm, *copy);

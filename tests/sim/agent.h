@@ -6,9 +6,11 @@
 
 #include "agent/host/host.h"
 #include "agent/host/migrations.h"
+#include "agent/host/saves.h"
 #include "agent/host/templates.h"
 #include "hypervisor/simulated/backend.h"
 #include "sim/copy.h"
+#include "sim/random_planner.h"
 #include "sim/scheduler.h"
 
 namespace caravan::sim {
@@ -35,6 +37,7 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   Hypervisor& hypervisor() { return *hypervisor_; }
   Templates& templates() { return *templates_; }
   Migrations& migrations() { return *migrations_; }
+  Saves& saves() { return *saves_; }
 
   bool deaf_to_guests = false;  // As if the thread that listens to them were busy.
 
@@ -55,7 +58,8 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   void spawn(const char* name, std::function<void()> body) override;
   std::unique_ptr<Wakeup> make_wakeup() override;
   void sleep(Duration duration) override { scheduler_.sleep(duration); }
-  unsigned processors() const override { return 8; }
+  unsigned processors() const override { return 4; }
+  policy::PlannerMaker planner_maker() const override { return make_planner; }
   uint64_t fresh_seed() override { return scheduler_.dice().bits(); }
   Result<std::shared_ptr<Carrier>> dial(const Peer& peer, const wire::Hello& hello,
                                         size_t bulk_streams) override;
@@ -78,11 +82,12 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   bool serving_ = false;
   std::vector<Watched> watched_;
 
-  Registry registry_;
+  HostRegistry registry_;
   std::optional<Hypervisor> hypervisor_;
   std::optional<Host> host_;
   std::optional<Templates> templates_;
   std::optional<Migrations> migrations_;
+  std::optional<Saves> saves_;
 };
 
 }  // namespace caravan::sim

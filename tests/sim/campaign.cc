@@ -17,6 +17,7 @@ namespace caravan::sim {
 namespace {
 
 constexpr const char* kRarePaths[] = {
+    "a call was overtaken",
     "a client followed a redirect",
     "a crowd committed",
     "a dead destination's commit won",
@@ -34,6 +35,8 @@ constexpr const char* kRarePaths[] = {
     "a guest was inside its gate when that closed",
     "a guest came back with pages that had no receipt",
     "a guest was lent again",
+    "a guest had its turn after one of higher priority",
+    "a source was taken away between two waves",
     "a guest whose round was aborted was given back",
     "a leave was declined",
     "a whole group was tried again",
@@ -42,7 +45,11 @@ constexpr const char* kRarePaths[] = {
     "shares were lost with a link",
     "a guest was left out of the arrivals",
     "a guest was rolled back",
+    "an undone page was shared again",
     "a guest's death ended a migration",
+    "a liar opened a migration",
+    "a member died in the middle of a call",
+    "the registry refused a liar",
     "a lent copy got a new process",
     "a lent guest answered a client",
     "a lent guest fetched a frame",
@@ -60,6 +67,7 @@ constexpr const char* kRarePaths[] = {
     "a source was switched off as soon as its drain had committed",
     "a stale list was overtaken",
     "a template was linked",
+    "a drain took a prepared copy",
     "a word ended a quarantine",
     "an abort kept the rounds before it",
     "an abort won after leave was given",
@@ -72,6 +80,10 @@ constexpr const char* kRarePaths[] = {
     "etcd answered a read from the past",
     "etcd applied a write after its caller gave up",
     "etcd applied a write, and its answer was lost",
+    "etcd lost all its data",
+    "etcd was restored",
+    "a restore left a copy in quarantine",
+    "the registry called a VM lost",
     "frames were overtaken",
     "guests were given merged pages",
     "the registry said that a commit was unconfirmed",
@@ -102,6 +114,7 @@ struct Report {
     plant_random_planner(world.dice);
     world.settles_within = 24h;  // It may take a minute for each page. Standstill sees to that.
   }
+  make_planners_eager(seed % 3 == 0);
   play_story(world);
   report.digest = world.scheduler.digest();
   report.paths = fmt::format("{}", fmt::join(world.chronicle.paths(), "\n"));

@@ -44,6 +44,7 @@ Chaos::Chaos(World& world) : world_(world) {
       {"take the last frames of", &Chaos::squeeze},
   };
   for (uint32_t kinds = dice_.between(1, 6); kinds > 0; --kinds) faults_.push_back(dice_.pick(all));
+  if (restores_) faults_.resize(2 * faults_.size(), {"restore etcd under", &Chaos::restore_etcd});
   world.network.taps.push_back(this);
   world.oracle.on_fate = std::bind_front(&Chaos::decided, this);
   world.etcd.on_step = std::bind_front(&Chaos::step_taken, this);
@@ -51,10 +52,12 @@ Chaos::Chaos(World& world) : world_(world) {
 }
 
 void Chaos::ambush(uint32_t most) {
+  if (restores_) world_.restores.take_snapshot();
   const google::protobuf::OneofDescriptor& kinds =
       *wire::Header::descriptor()->FindOneofByName("kind");
+  const int of_a_drain = wire::Header::descriptor()->FindFieldByName("feed")->index_in_oneof();
   for (uint32_t count = dice_.between(0, most); count > 0; --count) {
-    const int any = kinds.field(dice_.between(0, kinds.field_count() - 1))->number();
+    const int any = kinds.field(dice_.between(0, of_a_drain - 1))->number();
     const Kind kind =
         dice_.one_of({static_cast<Kind>(any), static_cast<Kind>(any), Kind::kLeave,
                       dice_.one_of({Kind::kHeartbeat, Kind::kHandover, Kind::kApplied})});
@@ -93,6 +96,7 @@ void Chaos::spring(const Crossing& crossing, bool delivered) {
 }
 
 void Chaos::decided(const Move& move, Move::Fate fate) {
+  if (restores_ && dice_.chance(0.3)) world_.restores.take_snapshot();
   ++decisions_[move.id];
   stepped_.wake_all();
   if (ambushed_fates_.extract(fate).empty()) return;
@@ -181,7 +185,7 @@ void Chaos::besiege(const Move& move) {
     let_pass(10, 1s);
   }
   for (uint32_t count = dice_.between(1, 5); count > 0; --count) {
-    const NamedFault& fault = dice_.pick(kFaults);
+    const NamedFault& fault = restores_ && dice_.chance(0.4) ? faults_.back() : dice_.pick(kFaults);
     unleash(fault, dice_.one_of({move.source, move.destination}));
     if (dice_.chance(0.3)) {
       await_decision();
@@ -432,6 +436,8 @@ void Chaos::slow_etcd(const Move&, Machine& victim) {
 void Chaos::stale_etcd(const Move&, Machine& victim) {
   impose({&world_.etcd.trouble(victim.name()).stale_reads});
 }
+
+void Chaos::restore_etcd(const Move&, Machine&) { world_.restores.restore_any(); }
 
 void Chaos::cancel_move(const Move& move, Machine&) {
   cancel(world_.oracle.move(move.id)).IgnoreError();

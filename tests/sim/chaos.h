@@ -72,6 +72,7 @@ class Chaos final : Tap {
   void stop_etcd(const Move& move, Machine& victim);
   void slow_etcd(const Move& move, Machine& victim);
   void stale_etcd(const Move& move, Machine& victim);
+  void restore_etcd(const Move& move, Machine& victim);
   void cancel_move(const Move& move, Machine& victim);
   void squeeze(const Move& move, Machine& victim);
 
@@ -89,6 +90,7 @@ class Chaos final : Tap {
   std::multiset<Move::Fate> ambushed_fates_;
   uint32_t aftershocks_ = 0;  // Each strikes while the hosts recover from another fault.
   const double volley_chance_ = dice_.one_of({0.3, 0.3, 0.8});
+  const bool restores_ = dice_.chance(0.15);
   bool besieges_ = dice_.chance(0.4);
   std::set<std::string> besieged_;         // The migrations that have been.
   std::map<std::string, uint64_t> steps_;  // By host: its messages of a commit, and calls to etcd.

@@ -43,7 +43,7 @@ Result<Names> create(Machine& machine, api::CreateVmsRequest request, uint32_t p
     RETURN_IF_ERROR(create_vms(agent.host(), request).status());
     for (const std::string& name : names) {
       lives.at(name).promised = true;
-      if (!lives.at(name).record)
+      if (!lives.at(name).record && !machine.world().etcd.restored())
         machine.world().chronicle.violation("P9: {} is said to exist, but has no record", name);
     }
     return ok();
@@ -121,7 +121,9 @@ Status remove(Machine& machine, const std::string& vm) {
     api::VmOrder deletion;
     deletion.add_names(vm);
     RETURN_IF_ERROR(delete_vms(agent.host(), deletion));
-    if (life.record || life.copy_that_is(Standing::kResident) != nullptr)
+    // A record from a snapshot may be left, which then shows it as lost.
+    if ((life.record && !machine.world().etcd.restored()) ||
+        life.copy_that_is(Standing::kResident) != nullptr)
       machine.world().chronicle.violation("P9: {} is said to be deleted, and is not", vm);
     return ok();
   });
@@ -133,8 +135,10 @@ Status revive(Machine& machine, const std::string& vm) {
   api::ReviveVmRequest request;
   request.set_name(vm);
   request.set_recorded_epoch(life.record ? life.record->epoch() : 0);
-  return order(machine, "revive " + vm,
-               [&](Agent& agent) { return revive_vm(agent.host(), request); });
+  const auto revive = [&](Agent& agent) { return revive_vm(agent.host(), request); };
+  return machine.world().etcd.truth().permit_revival(
+      machine.name(), vm, life.copies.front()->metadata().id, Epoch{request.recorded_epoch()},
+      [&] { return order(machine, "revive " + vm, revive); });
 }
 
 Status discard(Machine& machine, const std::string& vm) {

@@ -97,14 +97,13 @@ TEST_F(Commit, ARestartOfTheSourceUndoesNeitherAQuarantineNorItsLastWord) {
                     return agent.migrations().cancel(move->id, "cancelled").status();
                   })
                   .ok());
-  ASSERT_EQ(finish(), api::Migration::COMMITTED);
+  ASSERT_TRUE(await_operator());
 
   source.kill_agent();
   source.restart();
   ASSERT_TRUE(world.await([&] { return !move->outbounds().empty(); }, 5s, 10us));
   const auto retracted = [&] {
-    return report().state() != api::Migration::COMMITTED ||
-           report().quarantined_vms_size() != std::ssize(vms);
+    return !awaits_operator(report()) || report().quarantined_vms_size() != std::ssize(vms);
   };
   EXPECT_FALSE(world.await(retracted, 20s, 1ms));
   destination.restart();
@@ -230,6 +229,10 @@ TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedIfItsCopyMayBeTheOnlyOne) {
 TEST_F(Commit, AGuestThatWasDeletedByForceOnTheWayDoesNotArrive) {
   start_and_hold_leave();
   remove_by_force(world, vms[0]);
+  etcd_cuts(source) = 1;  // If it read of the deletion before it had the word, it would abort.
+  release();
+  AWAIT(!copy(vms[1], source).is(Standing::kLent));
+  etcd_cuts(source) = 0;
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 
   world.scheduler.sleep(1min);
@@ -244,15 +247,12 @@ TEST_F(Commit, AGuestThatIsDeletedWhileItsHostReadsTheRecordsEndsAtOnce) {
   source.kill_agent();
   world.etcd.latency = 50ms;
   source.restart();
-  std::vector<std::shared_ptr<Vm>> unlisted;
-  for (auto next = doomed.begin(); unlisted.empty(); ++next) {
-    ASSERT_NE(next, doomed.end());
-    remove_by_force(world, *next);
+  for (const std::string& vm : doomed) {
+    remove_by_force(world, vm);
     world.scheduler.sleep(50ms);
-    unlisted = source.agent().hypervisor().select([](const Vm& vm) { return !vm.idle(); });
   }
-  world.scheduler.sleep(Registry::kAliveInterval);  // No later look can have come by then.
-  EXPECT_FALSE(copy(unlisted.front()->name(), source).alive());
+  world.scheduler.sleep(kAliveInterval);
+  for (const std::string& vm : doomed) EXPECT_FALSE(copy(vm, source).alive()) << vm;
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "hypervisor/simulated/agent_area.h"
+#include "hypervisor/process/agent_area.h"
 #include "hypervisor/simulated/guest/guest.h"
 #include "sim/scheduler.h"
 

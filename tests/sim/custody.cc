@@ -98,8 +98,10 @@ void Custody::follow(Holding& holding) {
 
   const Life& life = world_.oracle.lives().at(holding.copy->name());
   // It need not be the latest: a host that has stood still may only now be taking an old leave.
-  if (standing != Standing::kResident)
-    holding.move = &world_.oracle.move(holding.copy->metadata().migration.str());
+  const std::string migration = holding.copy->metadata().migration.str();
+  if (is_save(migration)) return;
+  if (standing != Standing::kResident && !migration.empty())
+    holding.move = &world_.oracle.move(migration);
   if (holding.move == nullptr) return;
   Move::Member& member = holding.move->member(life.spec.name);
   member.leave_accepted |= standing == Standing::kInDoubt;
@@ -110,6 +112,10 @@ void Custody::follow(Holding& holding) {
                                host.name(), life.spec.name);
   }
   const Move& move = *std::exchange(holding.move, nullptr);
+  if (world_.etcd.restored()) {
+    member.taken_over_by = &host;
+    return;
+  }
   if (member.fate <= Move::Fate::kAborted || life.revived_on == host.name()) return;
   if (move.runner(member) != &host) {
     return world_.chronicle.violation("P3: {} takes {} over, though the list does not give it that",
@@ -136,6 +142,10 @@ void Custody::check_end(const Holding& holding) {
   const auto object = [&](std::string_view why) {
     world_.chronicle.violation("P3: {} ends its copy of {}, {}", host.name(), life.spec.name, why);
   };
+  if (const std::string id = holding.copy->metadata().migration.str(); is_save(id)) {
+    if (!host.save_disk.is_durable(SavedGroup::file_of(id))) object("before its save is durable");
+    return;
+  }
   if (holding.move == nullptr) return object("which lives there");
   const Move& move = *holding.move;
   if (holding.copy->metadata().quarantined) world_.chronicle.reach("a word ended a quarantine");
@@ -146,6 +156,13 @@ void Custody::check_end(const Holding& holding) {
       now - holding.copy->ran_at >= 2s - kLeaseSlack && member.held_at &&
       now - *member.held_at <= kLeaseWait)
     return world_.chronicle.reach("a silent copy was ended on the source's word");
+  if (world_.etcd.restored()) {
+    if (member.taken_over_by == &move.other_end(host) ||
+        member.vouched_for_by.contains(move.other_end(host).name()) ||
+        has_moved_on(life, move, world_.oracle.moves()))
+      return;
+    return object("though the other host has never run it");
+  }
   if (member.fate <= Move::Fate::kAborted) return object("though no commit has won");
   if (!member.vouched_for_by.contains(move.other_end(host).name()) &&
       !has_moved_on(life, move, world_.oracle.moves())) {
@@ -178,7 +195,7 @@ void Custody::check_word(Move& move, const Word& word, Time sent_at) {
   for (const std::string& name : word.alive) {
     const Move::Member& member = move.member(name);
     if (!member.life->whole_on(*word.speaker, sent_at)) object(name, "has", "and does not");
-    if (move.runner(member) != word.speaker)
+    if (move.runner(member) != word.speaker && !world_.etcd.restored())
       object(name, "has", "before it is settled that it runs it");
   }
   for (const std::string& name : word.refused) {

@@ -40,12 +40,12 @@ class Damage : public Stage {
     AWAIT(count(Kind::kLeave) == 1);
   }
 
-  // The request goes unanswered on loan. The client waits too briefly to be sent back.
+  // The request goes unanswered on loan. At most it is sent home, and answered there.
   void expect_withheld(bool (Client::*request)(uint32_t, Duration), const std::string& vm,
                        Duration patience = kPatience) {
     Client there(world, vm);
     ASSERT_TRUE(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
-    EXPECT_FALSE((there.*request)(kPage, patience));
+    EXPECT_FALSE((there.*request)(kPage, patience) && there.redirects() != 1);
   }
 
   void expect_abort_naming(const std::string& vm, uint32_t page = kPage) {
@@ -95,6 +95,24 @@ TEST_F(Damage, DoesNotGoBackWithAPageThatFaultedAndIsYetToBeWritten) {
   Copy& lent = copy(vms[0], destination);
   lent.region().dirty_log().mark(PageNumber{kPage});
   (void)read(vms[0], kPage + 1);
+  expect_abort_naming(vms[0]);
+  expect_whole_at_home(vms[0]);
+}
+
+TEST_F(Damage, IsNoticedInALineThatDoesNotGoBack) {
+  lend_unaudited({vms[0]});
+  ASSERT_TRUE(write(vms[0], kPage));
+  EXPECT_EQ(count([](const Crossing& crossing) {
+              const auto& all = crossing.header.checkpoints().checkpoints();
+              return all.size() == 1 && std::ranges::count(all[0].lines(), 1) == 1;
+            }),
+            1);
+
+  destination.holds_thread = [](std::string_view thread, Gap) {
+    return thread == "work" || thread == "bulk-out";
+  };
+  expect_withheld(&Client::write, vms[0], 20ms);
+  flip(vms[0], destination);
   expect_abort_naming(vms[0]);
   expect_whole_at_home(vms[0]);
 }

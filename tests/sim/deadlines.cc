@@ -7,6 +7,7 @@
 
 #include "hypervisor/recount.h"
 #include "migration/protocol/timing.h"
+#include "sim/prepared.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -48,11 +49,18 @@ bool has_word(const Move& move, const Move::Member& member, Machine& hearer) {
 // The list has given the guest to the source, which has not said that it has it. No deadline may
 // cost a copy that may be the only one.
 bool must_be_kept(const Vm& vm, Machine& machine) {
+  const bool set_aside =
+      vm.activity == Activity::kQuarantined || vm.activity == Activity::kReviving;
+  if (set_aside && machine.world().etcd.restored()) return true;
   if (!vm.metadata().quarantined) return false;
   const Move& move = machine.world().oracle.move(vm.metadata().migration.str());
   const Move::Member& member = move.member(vm.name());
   return member.life->whole_on(machine, machine.world().scheduler.now()) &&
          move.runner(member) == move.source && !has_word(move, member, machine);
+}
+
+bool is_being_revived(const Vm& vm) {
+  return vm.activity == Activity::kReviving && vm.metadata().standing == Standing::kInDoubt;
 }
 
 // A destination holds its list back if it has lost one of a group, or if a guest shows no life, so
@@ -126,7 +134,9 @@ void Deadlines::patrol() {
     if (!world_.etcd.reliable_for(machine.name()))
       watches_[machine.name() + " lacks etcd"].since = world_.scheduler.now();
   }
-  for (const Move& move : world_.oracle.moves()) watch_move(move);
+  for (const Move& move : world_.oracle.moves()) {
+    if (!world_.etcd.restored()) watch_move(move);
+  }
   for (Machine& machine : world_.machines) {
     if (!machine.healthy()) continue;
     if (!world_.calm || patrols_ % kPatrolsPerCalmRecount == 0) check_accounting(machine);
@@ -278,6 +288,14 @@ void Deadlines::watch_host(Machine& machine) {
   };
   if (std::ranges::any_of(world_.network.circuits(), in_use)) return;
   if (!world_.etcd.reliable_for(machine.name())) {
+    const auto resumes = [](const Vm& vm) { return vm.activity == Activity::kResuming; };
+    const auto arrives = [&](const Vm& vm) {
+      return vm.metadata().standing == Standing::kArriving && !resumes(vm);
+    };
+    // A save that awaits etcd excuses frames, but no migration's guests.
+    if (Hypervisor& host = machine.agent().hypervisor();
+        !host.select(resumes).empty() && host.select(arrives).empty())
+      return;
     if (count(machine, Standing::kInDoubt) > 0) {
       return world_.chronicle.reach("a destination in doubt had to wait for etcd");
     }
@@ -288,12 +306,20 @@ void Deadlines::watch_host(Machine& machine) {
     }
   }
   const std::string leftovers = find_leftovers(machine);
-  if (leftovers.empty()) return;
+  const auto reviving = machine.agent().hypervisor().select(is_being_revived);
+  if (leftovers.empty() && reviving.empty()) return;
   Duration wait{};
   for (const Move& move : world_.oracle.moves()) {
     if (may_await_peer(move, machine)) wait = std::max(wait, resume_within(move.options));
   }
-  if (has_lasted(fmt::format("{} has leftovers after {}", machine.name(), wait.count()),
+  // Each has a clock of its own, since an operator may revive any number, one after another.
+  for (const auto& vm : reviving) {
+    if (has_lasted(fmt::format("{} revives {} after {}", machine.name(), vm->name(), wait.count()),
+                   wait + kFreeWithin))
+      world_.chronicle.violation("P5: {} is still reviving {}", machine.name(), vm->name());
+  }
+  if (!leftovers.empty() &&
+      has_lasted(fmt::format("{} has leftovers after {}", machine.name(), wait.count()),
                  wait + kFreeWithin))
     world_.chronicle.violation("P5: {} still has {}", machine.name(), leftovers);
 }
@@ -311,7 +337,8 @@ std::string Deadlines::find_leftovers(Machine& machine) {
   // Its pins on a template that is held would show in no count.
   if (hypervisor.has_reclaimables()) return "an inbound migration";
   if (hypervisor.dismantling()) return "the frames of guests that are gone";
-  if (store.used() > Recount::of(hypervisor).mapped) return "frames that nothing maps";
+  if (store.used() > Recount::of(hypervisor).mapped + prepared_frames(machine))
+    return "frames that nothing maps";
   if (real_frames(store.arena()) > store.used()) return "memory behind free frames";
   return "";
 }

@@ -46,7 +46,7 @@ TEST_F(Deletion, DoesNotTakeAVmThatHasJustLeftForLost) {
   const auto deletion = [&](Agent& agent) {
     // The VM leaves while the answer to the first read is on its way.
     world.etcd.on_step = [&, steps = 0](const std::string& host) mutable {
-      if (host != source.name() || ++steps != 3) return;
+      if (host != source.name() || ++steps != 4) return;
       world.scheduler.spawn([&] { start(vms, Options::POSTCOPY); });
       CHECK(world.await([&] { return move != nullptr && move->ending.has_value(); }, 2s));
     };

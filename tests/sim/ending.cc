@@ -120,6 +120,7 @@ void empty(World& world, Machine& machine) {
 }  // namespace
 
 void check_ending(World& world) {
+  if (world.etcd.restored()) world.restores.see_through();
   settle(world);
   for (auto& [name, life] : world.oracle.lives()) check_fate(world, life);
   for (Machine& machine : world.machines) empty(world, machine);

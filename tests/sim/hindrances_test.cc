@@ -118,7 +118,6 @@ TEST_F(Hindered, ButNotOneThatHadLeave) {
   finish();
 }
 
-// An agent of the earlier version would lend it, give leave, and leave the note as it was.
 TEST_F(Hindered, AGuestThatHasComeHomeIsNotNotedAsLentWithoutLeave) {
   const Names vms = make_guests(1, 0.5);
   held = every(Kind::kDigests);

@@ -71,22 +71,5 @@ TEST_F(KnownDefect, AGuestWritesItsOwnPageWithoutAnAgentOnceItsCloneIsGone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
 }
 
-TEST_F(KnownDefect, AWriteThatWasUndoneCostsItsPageNoSharing) {
-  const Names vms = make_guests(2);
-  start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kReady) == 1);
-  source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
-  AWAIT(count(Kind::kDigests) == 2);
-  held = every(Kind::kCheckpoints);
-  ASSERT_FALSE(client(vms[0]).write(3, 10ms));
-  ASSERT_TRUE(live_on(source, {vms[0]}, 2s));
-  ASSERT_EQ(frame(vms[0], source, 3), frame(vms[1], source, 3));
-  ASSERT_EQ(finish(), Migration::COMMITTED);
-
-  ASSERT_EQ(frame(vms[0], destination, 2), frame(vms[1], destination, 2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame(vms[0], destination, 3), frame(vms[1], destination, 3)),
-                          "frame");
-}
-
 }  // namespace
 }  // namespace caravan::sim

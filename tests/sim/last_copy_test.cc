@@ -11,7 +11,7 @@ class LastCopy : public Stage {
   LastCopy() {
     CHECK(world.await([&] { return source.healthy() && destination.healthy(); }, 1min));
     CHECK(create_template(destination, image).ok());
-    label_ = read_template_label(destination.disk, image.name).value();
+    label_ = find_template_files(destination.disk).value().at(0).label;
   }
 
   Status fetch() {
@@ -49,7 +49,7 @@ class LastCopy : public Stage {
     };
   }
 
-  bool on_disk() { return source.disk.files.contains(image.name); }
+  bool on_disk() { return source.disk.files.contains(TemplateFile{label_}.proper_name()); }
   bool recorded() { return !world.etcd.truth().templates_held_by(source.name()).value().empty(); }
 
   api::TemplateFile label_;

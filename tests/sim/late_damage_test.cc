@@ -17,11 +17,11 @@ class LateDamage : public Stage {
   void flip(const std::string& vm) {
     copy(vm, destination).arena().write(frame(vm, destination, kPage))[kByte] ^= std::byte{1};
   }
-  // Whether the lent guest answers, before it could have gone home.
+  // Whether the lent guest answers. It may send the request home instead.
   bool answers(bool (Client::*request)(uint32_t, Duration), uint32_t page, Duration patience) {
     Client there(world, vms[0]);
     CHECK(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
-    return (there.*request)(page, patience);
+    return (there.*request)(page, patience) && there.redirects() != 1;
   }
 
   void expect_abort() {
@@ -135,9 +135,14 @@ TEST_F(RepeatedCheckpoint, DoesNotReleaseAReplyThatWasReadFromADamagedPage) {
   held = every(Kind::kCheckpoints);
   flip(vms[0]);
   ask_in_vain(&Client::read, kPage);
-  const int receipts = count(Kind::kApplied);
+  const uint64_t applied = copy(vms[0], destination).control().checkpoints_acknowledged;
+  const auto releases = [&](const Crossing& crossing) {
+    const wire::Applied& receipt = crossing.header.applied();
+    return !receipt.checkpoints().empty() || receipt.last().number() > applied;
+  };
+  const int receipts = count(releases);
   replace_link();
-  EXPECT_EQ(count(Kind::kApplied), receipts);
+  EXPECT_EQ(count(releases), receipts);
   expect_abort();
 }
 

@@ -141,16 +141,36 @@ TEST_F(HeldReply, AndThoughThatTakesOverASecond) {
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
+// The queues grow five times as fast as time passes, so the wait varies by 90 ms with the moment,
+// between two ticks, at which they begin to.
+class DeepQueues : public HeldReply {
+ public:
+  Duration wait_of_a_client(Duration phase) {
+    SetUp();
+    world.scheduler.sleep(phase);
+    grow_queues_to(1200ms);
+    const Time asked_at = world.scheduler.now();
+    writer.write(1, 5s);
+    const Duration waited = world.scheduler.now() - asked_at;
+    empty_queues();
+    EXPECT_EQ(finish(), Migration::COMMITTED);
+    TearDown();
+    return waited;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
 // A known defect: see journal/open.md. It is the price of the answer above.
-TEST_F(HeldReply, KeepsNoClientWaitingForOverASecond) {
-  grow_queues_to(1200ms);
-  const Time asked_at = world.scheduler.now();
-  writer.write(1, 5s);
-  const Duration waited = world.scheduler.now() - asked_at;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(waited, 1s), "waited");
-  EXPECT_LT(waited, 1500ms);  // One round trip is all that the defect excuses.
-  empty_queues();
-  EXPECT_EQ(finish(), Migration::COMMITTED);
+TEST(HeldReplyAtEachPhase, KeepsNoClientWaitingForOverASecond) {
+  std::vector<Duration> waited;
+  for (Duration phase{}; phase < kTickInterval; phase += 1ms)
+    waited.push_back(DeepQueues().wait_of_a_client(phase));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::ranges::min(waited), 1s), "waited");
+  // The lease and one way through the queue are all that the defect excuses.
+  EXPECT_LT(std::ranges::min(waited), 1475ms);
+  EXPECT_LT(std::ranges::max(waited), 1545ms);
 }
 
 // A known defect: see journal/open.md. The hosts hear each other, but give their link up.

@@ -55,8 +55,7 @@ bool Move::leave_sent() const {
 }
 
 TemplatePages template_pages_in(const Arena& arena) {
-  const TemplateIndex index(arena.ledger_file().at(Arena::flags_bytes(arena.capacity())),
-                            arena.capacity());
+  const TemplateIndex index(arena);
   TemplatePages pages;
   for (uint32_t frame = 0; const TemplateIndex::Mark& mark : index.marks()) {
     if (mark.slot != TemplateSlot{}) pages[FrameId{frame}] = {mark.slot, mark.page};
@@ -75,6 +74,9 @@ std::string Move::find_change_of_structure(const Machine& machine) const {
     const Life* const life = member.life;
     const Copy* const copy = life->copy_that_is(Standing::kResident);
     if (life->move != this || copy == nullptr || &copy->machine() != &machine) continue;
+    // An operator may revive what an earlier move left behind, of which these frames say nothing.
+    const bool came_by_this_move = &machine == destination && !member.round.empty();
+    if (&machine != source && !came_by_this_move) continue;
     // Without sharing a lent guest writes with no fault, so even its copy at home may split unseen.
     const bool keeps_sharing =
         !options.no_sharing() || (&machine == source && !ran_on_loan.contains(life));

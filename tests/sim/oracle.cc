@@ -77,7 +77,7 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
   }
 
   check_owner(life);
-  if (life.erased &&
+  if (life.erased && !world_.etcd.restored() &&
       std::ranges::count(*world_.etcd.truth().tombstones_of(host), copy.metadata().id) == 0) {
     world_.chronicle.violation("{} was deleted, but lives on {}, which has no word of that",
                                copy.name(), host);
@@ -103,7 +103,7 @@ void Oracle::compare_memory(const Life& life, const Copy& copy) {
 
 void Oracle::check_owner(const Life& life) {
   const Copy* const copy = life.copy_that_is(Standing::kResident);
-  if (copy == nullptr || !life.promised) return;
+  if (copy == nullptr || !life.promised || world_.etcd.restored()) return;
   if (!life.record || life.record->host() != copy->machine().name() ||
       life.record->epoch() != raw(copy->metadata().epoch)) {
     world_.chronicle.violation("P3: {} lives on {} in epoch {}, but etcd says: {}", copy->name(),
@@ -118,7 +118,9 @@ void Oracle::etcd_changed(const Etcd::Caller& caller) {
   std::set<const Life*> moved;
   for (auto& [name, life] : lives_) {
     const auto found = std::ranges::find(records, name, &records::Vm::name);
-    if (found == records.end()) {
+    if (world_.etcd.restored()) {
+      life.record = found == records.end() ? std::nullopt : std::optional(*found);
+    } else if (found == records.end()) {
       if (life.record && life.promised)
         world_.chronicle.violation("nobody deleted {}, but etcd has lost it", name);
       life.erased |= life.record.has_value();
@@ -130,6 +132,7 @@ void Oracle::etcd_changed(const Etcd::Caller& caller) {
     }
   }
   for (Move& move : moves_) follow_fates(move, caller);
+  if (world_.etcd.restored()) return world_.restores.etcd_changed();
   for (const auto& [name, life] : lives_) {
     if (moved.contains(&life)) check_new_owner(life, moved);
     check_owner(life);
@@ -142,6 +145,9 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& name = life.record->name();
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
+  if (life.may_be_saved && life.copies.back()->machine().name() == owner &&
+      (life.move == nullptr || life.move->ending))
+    return;  // `check_owner` objects to a guest that runs in the old epoch.
   if (life.revived_on == owner)
     return chronicle.reach(owner == life.move->source->name()
                                ? "an operator revived a copy on a source"

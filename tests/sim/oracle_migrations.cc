@@ -88,6 +88,8 @@ void Oracle::sent(const Crossing& crossing) {
   move.accepted |= header.has_accept() || header.resumed().has_accept();
   if (header.has_accept()) {
     move.link = world_.network.circuit_of(move.id);
+    if (header.accept().capacity().prepared_frames() > 0)
+      chronicle.reach("a drain took a prepared copy");
     if (header.accept().capacity().linked_frames() > 0) chronicle.reach("a template was linked");
   }
   if (header.has_map() && header.map().first_page() > 0) chronicle.reach("a map came in slices");
@@ -112,7 +114,8 @@ void Oracle::sent(const Crossing& crossing) {
   const std::string round = round_id(move.id, header.leave().round());
   for (const uint32_t guest : header.leave().guests()) {
     Move::Member& member = move.members.at(guest);
-    const bool may_win = member.fate == Move::Fate::kOpen && member.leave_accepted;
+    const bool may_win =
+        member.fate == Move::Fate::kOpen && member.leave_accepted && !world_.etcd.restored();
     const bool same = member.round == round && member.attempt == header.leave().attempt();
     if (!same && (member.fate > Move::Fate::kAborted || may_win))
       chronicle.violation("P3: {} gives a second leave for {}", move.id, member.life->spec.name);
@@ -163,6 +166,7 @@ void Oracle::consumed(const Crossing& crossing) {
 
 void Oracle::check_frames(Move& move, const wire::Frames& frames) {
   if (!move.accepted) world_.chronicle.violation("P6: {} sends frames before admission", move.id);
+  if (!frames.undone().empty()) world_.chronicle.reach("an undone page was shared again");
   for (const uint32_t share : frames.shares()) {
     if (move.shares_sent.insert(share).second) continue;
     world_.chronicle.violation("P7: {} sends share {} twice", move.id, share);
@@ -186,6 +190,7 @@ void Oracle::check_fetch(Move& move, const wire::Fetch& fetch) {
 }
 
 void Oracle::check_reason(const Move& move, const std::string& reason) {
+  if (world_.etcd.restored() && reason.ends_with("the migration that the registry has")) return;
   for (const std::string_view words : kSelfAccusations) {
     if (reason.find(words) == std::string::npos) continue;
     world_.chronicle.violation("{} ends with: {}", move.id, reason);
@@ -197,6 +202,13 @@ void Oracle::check_reason(const Move& move, const std::string& reason) {
 
 void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
   using Fate = Move::Fate;
+  if (world_.etcd.restored()) {
+    for (Move::Member& member : move.members) {
+      if (!member.round.empty() && fate_in(world_.etcd, move, member) == Fate::kAborted)
+        member.fate = Fate::kAborted;
+    }
+    return;
+  }
   // A new agent goes by etcd, though the leave may never have reached the wire.
   if (move.started_by->process().dead) {
     for (const auto& [name, round] : leaves_in(world_.etcd, move))

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/formats.h"
+#include "sim/liar.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -70,6 +71,7 @@ void Reports::inspect_agents() {
   for (Machine& machine : world_.machines) {
     if (!machine.agent().serving()) continue;
     for (const api::Migration& status : machine.agent().migrations().history().latest) {
+      if (status.source() == Liar::kName || status.prepares()) continue;
       hear(world_.oracle.move(status.id()),
            status.source() == machine.name() ? "the source" : "the destination", status);
     }
@@ -101,6 +103,7 @@ void Reports::inspect_registry() {
 }
 
 void Reports::hear(Move& move, const std::string& speaker, const api::Migration& status) {
+  world_.priorities.hear(move, speaker, status);
   check(move, speaker, status);
   if (is_final(status)) endings_.try_emplace({status.id(), speaker}, Report{&move, status});
   if (status.state() == api::Migration::UNCONFIRMED)
@@ -112,6 +115,7 @@ void Reports::hear(Move& move, const std::string& speaker, const api::Migration&
 }
 
 void Reports::check(const Move& move, const std::string& speaker, const api::Migration& status) {
+  if (world_.etcd.restored()) return;
   const auto object = [&](std::string_view objection) {
     world_.chronicle.violation("P9: {} says that {} is {} ({}), but {}", speaker, status.id(),
                                api::Migration::State_Name(status.state()), status.reason(),
@@ -154,7 +158,8 @@ void Reports::end(Move& move, const api::Migration& status) {
     const Copy& copy = member.life->latest_on(*move.source);
     if (std::ranges::count(status.quarantined_vms(), copy.name()) > 0) {
       chronicle.reach("a source quarantined what may be the only copy");
-    } else if (copy.is(Standing::kLent) && copy.metadata().migration.str() == move.id) {
+    } else if (copy.is(Standing::kLent) && copy.metadata().migration.str() == move.id &&
+               !world_.etcd.restored()) {
       chronicle.violation("P9: {} has ended, but {} is still stopped", move.id, copy.name());
     }
   }

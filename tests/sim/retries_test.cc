@@ -48,18 +48,22 @@ TEST_F(Retries, ARoundThatIsAbortedBehindTheDestinationsBackRunsThereNoMore) {
   start_and_hold_leave();
   ++etcd_cuts(destination);
   release();
-  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  const auto in_doubt = [&](const std::string& each) {
+    return copy(each, destination).is(Standing::kInDoubt);
+  };
+  AWAIT(std::ranges::any_of(vms, in_doubt));
+  const std::string vm = *std::ranges::find_if(vms, in_doubt);  // Either may pass its audit first.
   cut_link(1);
   EXPECT_TRUE(live_on(source, vms, 1s));
-  EXPECT_TRUE(write(vms[0], 0));
+  EXPECT_TRUE(write(vm, 0));
   cut_link(0);
   world.scheduler.sleep(1s);
-  EXPECT_FALSE(copy(vms[0], destination).may_execute());
-  EXPECT_TRUE(copy(vms[0], destination).is(Standing::kInDoubt));
+  EXPECT_FALSE(copy(vm, destination).may_execute());
+  EXPECT_TRUE(copy(vm, destination).is(Standing::kInDoubt));
 
   --etcd_cuts(destination);
   EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
-  EXPECT_TRUE(read(vms[0], 0));
+  EXPECT_TRUE(read(vm, 0));
 }
 
 TEST_F(Retries, RoundsThatAreAbortedOneAfterAnotherAreNoProgress) {
@@ -119,10 +123,8 @@ TEST_F(Retries, NorDoesACommitOfThatAttemptWhichLandsAfterTheNextLeave) {
   ASSERT_TRUE(live_on(source, vms, 1s));
   held = [](const Crossing& crossing) { return crossing.header.leave().attempt() == 1; };
   ASSERT_TRUE(world.await([&] { return count(Kind::kLeave) == 2; }, 10s, 1ms));
-  const records::Migration record = world.etcd.truth().migration(move->id).value().record;
   const Result<std::optional<Outcome>> outcome =
-      Registry(world.etcd.connect(destination.name()))
-          .settle_attempt(destination.agent().host().self, record, Outcome::kCommit, "", 0);
+      destination.agent().host().registry.settle_attempt(move->id, Outcome::kCommit, 0);
   ASSERT_TRUE(outcome.ok());
   EXPECT_EQ(*outcome, std::nullopt);
   EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();

@@ -2,34 +2,10 @@
 
 #include "agent/host/reconciler.h"
 #include "registry/keys.h"
-#include "registry/signatures.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
 namespace {
-
-// The answer to its second call is late.
-class SlowStore final : public Store {
- public:
-  SlowStore(std::shared_ptr<Store> store, std::function<void()> meanwhile)
-      : store_(std::move(store)), meanwhile_(std::move(meanwhile)) {}
-
-  Result<Reply> transact(const Transaction& transaction) override {
-    Result<Reply> reply = store_->transact(transaction);
-    if (++calls_ == 2) meanwhile_();
-    return reply;
-  }
-  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
-    return store_->grant_lease(ttl);
-  }
-  Result<bool> renew_lease(LeaseId lease) override { return store_->renew_lease(lease); }
-  Status revoke_lease(LeaseId lease) override { return store_->revoke_lease(lease); }
-
- private:
-  const std::shared_ptr<Store> store_;
-  const std::function<void()> meanwhile_;
-  int calls_ = 0;
-};
 
 using Revival = Stage;
 
@@ -49,18 +25,21 @@ TEST_F(Revival, IsNotEndedByATombstoneThatWasReadBeforeIt) {
   records::Vm deleted = *world.oracle.lives().at(vms[0]).record;
   deleted.set_host(host.name());
   const Write tombstone{keys::tombstone(host.name(), std::to_string(deleted.uid())),
-                        Signatures(nullptr).tombstone(deleted)};
+                        fmt::format("{}\n{}", deleted.name(), deleted.epoch())};
   ASSERT_TRUE(store->transact({.writes = {tombstone}}).ok());
   bool reading = false;
   bool revived = false;
   bool looked = false;
-  Registry registry(std::make_shared<SlowStore>(store, [&] {
-    reading = true;
-    while (!revived) host.platform.sleep(1ms);
-  }));
+  HostCalls calls(store);
+  HostRegistry registry(host.name(), [&](const calls::Request& request) {
+    Result<calls::Answer> answer = calls.answer(host.name(), request);
+    reading |= request.has_locate();  // The answer to that call is late.
+    while (reading && !revived) host.platform.sleep(1ms);
+    return answer;
+  });
   Host view{host.platform, host.lock, destination.agent().hypervisor(), registry, host.self};
   host.platform.spawn("look", [&] {
-    EXPECT_TRUE(Reconciler(view).end_deleted().ok());
+    EXPECT_TRUE(end_deleted(view).ok());
     looked = true;
   });
   AWAIT(reading);

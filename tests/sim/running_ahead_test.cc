@@ -166,6 +166,11 @@ TEST_F(RunningAhead, AndThoughTheOperatorGivesUpOnTheDestination) {
   destination.crash();
   world.scheduler.sleep(2 * kSilenceLimit);
   ASSERT_TRUE(cancel(*move).ok());
+  ASSERT_TRUE(await_operator());
+  EXPECT_THAT(report().committed_vms(), testing::IsEmpty());
+  EXPECT_THAT(report().quarantined_vms(), testing::ElementsAre(vms[1]));
+  EXPECT_TRUE(copy(vms[0], source).is(Standing::kResident));
+  ASSERT_TRUE(revive(source, vms[1]).ok());
   expect_reclaimed();
   --etcd_cuts(destination);
   destination.restart();
@@ -185,22 +190,6 @@ TEST_F(RunningAhead, APausedGuestStaysThoughBothAgentsAreNew) {
   EXPECT_FALSE(copy(vms[0], source).may_execute());
   ASSERT_TRUE(pause(source, vms[0], false).ok());
   expect_reclaimed();
-}
-
-// An earlier version knows of no such mark, so it leaves one on a guest that it lends anew.
-TEST_F(RunningAhead, ButAMarkFromAnotherMigrationLetsNoLentCopyRun) {
-  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
-  source.kill_agent();
-  AgentArea& area = AgentArea::of(copy(vms[0], source).region());
-  area.metadata.runs_ahead = true;
-  area.provenance.ran_ahead_in = "m-earlier";
-  --etcd_cuts(destination);
-  ASSERT_TRUE(live_on(destination, vms, 10s));
-  source.restart();
-  world.scheduler.sleep(3s);
-  EXPECT_FALSE(copy(vms[0], source).may_execute());
-  --etcd_cuts(source);
-  EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
 TEST_F(RunningAhead, ADestinationThatHasEndedNamesTheDeadWhenTheLinkIsBack) {

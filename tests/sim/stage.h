@@ -66,6 +66,13 @@ class Stage : public testing::Test, Tap {
     return move->ending->state();
   }
 
+  // For a cancel that leaves the migration unconfirmed.
+  bool await_operator() {
+    release();
+    const auto waits = [&] { return !move->outbounds().empty() && awaits_operator(report()); };
+    return world.await(waits, 1min, 1ms);
+  }
+
   // Returns as the commit wins, before either host has heard.
   bool await_commit() {
     return world.await([&] { return !move->committed.empty(); }, 2s, 10us);

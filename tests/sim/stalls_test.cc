@@ -58,9 +58,9 @@ TEST_F(Stall, IsNotGivenIfTheCopyIsQuarantinedWhileTheGuestMayRun) {
   cut_link(1);
   world.scheduler.sleep(10s);
   ASSERT_TRUE(cancel(*move).ok());
-  finish();
-  ASSERT_THAT(move->ending->quarantined_vms(), testing::ElementsAre(vms[0]));
-  EXPECT_FALSE(move->ending->has_stall_ms()) << move->ending->stall_ms().max();
+  ASSERT_TRUE(await_operator());
+  ASSERT_THAT(report().quarantined_vms(), testing::ElementsAre(vms[0]));
+  EXPECT_FALSE(report().has_stall_ms()) << report().stall_ms().max();
   --etcd_cuts(destination);
   cut_link(0);
 }
@@ -134,7 +134,8 @@ TEST_F(Stall, EndsAtHomeForAClientThatWasLeftOnTheDestination) {
   EXPECT_LT(move->ending->stall_ms().max(), 2200);
 }
 
-// On this path a lease outlasts the shorter freeze, and not the longer.
+// On this path a lease that has just been asked for outlasts the shorter freeze, and not the
+// longer.
 TEST_F(Stall, BeginsAsTheDestinationFreezesAndNotAsItsLeaseEnds) {
   world.network.wire(source.name(), destination.name()).latency = 100ms;
   world.network.wire(destination.name(), source.name()).latency = 100ms;
@@ -143,6 +144,8 @@ TEST_F(Stall, BeginsAsTheDestinationFreezesAndNotAsItsLeaseEnds) {
   source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
   ASSERT_TRUE(world.await([&] { return count(Kind::kDigests) == 1; }, 10s, 1ms));
   for (const Duration length : {550ms, 800ms}) {
+    const auto asked = count(Kind::kRenew);
+    ASSERT_TRUE(world.await([&] { return count(Kind::kRenew) > asked; }, 1s));
     const std::vector frozen{&destination.agent().process(), &copy(vms[0], destination).process()};
     for (Process* const process : frozen) ++process->freezes;
     world.scheduler.sleep(length);

@@ -92,7 +92,11 @@ bool Standstill::in_doubt(const Move& move, const Move::Member& member) {
 bool Standstill::stall_is_rightly_unknown(const Move& move, const api::Migration& status) {
   const auto unheard = [&](const Move::Member& member) {
     const std::string& name = member.life->spec.name;
-    const bool gone = std::ranges::count(status.committed_vms(), name) > 0 ||
+    // A cancel has put its copy in quarantine, which it may have left since.
+    const bool given_up =
+        move.cancelled && (member.life->latest_on(*move.source).metadata().quarantined ||
+                           member.refused || member.life->revived_on == move.source->name());
+    const bool gone = std::ranges::count(status.committed_vms(), name) > 0 || given_up ||
                       (!member.round.empty() && !member.life->record);
     // The source may still be in doubt when the guest sets out on its next migration.
     const bool gone_on =
@@ -211,6 +215,8 @@ void Standstill::delivered(const Crossing& crossing) {
     for (const uint32_t page : list.pages())
       news |= watch.pages_landed.emplace(list.guest(), page).second;
   }
+  for (const wire::Frames::Undone& undone : crossing.header.frames().undone())
+    news |= watch.pages_landed.emplace(undone.guest(), undone.page()).second;
   if (!news) return;
   watch.least_left = SIZE_MAX;
   watch.without_progress = 0s;

@@ -23,6 +23,8 @@ class Standstill final : Tap {
   void patrol();
   // As a migration ends, with the last status of the agent that drove it.
   void check_report(const Move& move, const api::Migration& status);
+  // The figure is left out, and P10 allows that, since the destination has not been heard.
+  bool stall_is_rightly_unknown(const Move& move, const api::Migration& status);
 
  private:
   struct Guest {
@@ -57,7 +59,6 @@ class Standstill final : Tap {
   void sent(const Crossing& crossing) override;
   void delivered(const Crossing& crossing) override;
   bool in_doubt(const Move& move, const Move::Member& member);
-  bool stall_is_rightly_unknown(const Move& move, const api::Migration& status);
   void watch_steps(const Move& move, const Move::Member& member, Guest& guest);
   Duration watch_gates(const Move& move, const Move::Member& member, Guest& guest) const;
   void watch_lows(const Move& move, Watch& watch, Duration passed);

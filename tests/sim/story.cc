@@ -6,6 +6,8 @@
 #include "sim/client.h"
 #include "sim/commands.h"
 #include "sim/ending.h"
+#include "sim/liar.h"
+#include "sim/prepared.h"
 
 namespace caravan::sim {
 namespace {
@@ -22,6 +24,7 @@ class Story {
     if (dice_.chance(0.4)) create_template(any_machine(), dice_.pick(images_)).IgnoreError();
 
     if (dice_.chance(0.5)) keep_doing([this] { meddle(); });
+    if (dice_.chance(0.15)) keep_doing([this] { lie(); });
     const uint32_t most_faults = dice_.one_of({0, 1, 2, 4});
     for (uint32_t moves = dice_.between(1, 5); moves > 0; --moves) {
       chaos_.ambush(most_faults);
@@ -34,8 +37,11 @@ class Story {
 
     over_ = true;
     CHECK(world_.await([&] { return actors_ == 0; }, kForever, 20ms));
+    liar_.clean_up();
+    if (prepares_) end_prepared(world_);
     check_ending(world_);
-    if (!chaos_.struck() && world_.chronicle.paths().contains("a lost link ended a migration")) {
+    if (!chaos_.struck() && !taken_away_ && !troubled_ &&
+        world_.chronicle.paths().contains("a lost link ended a migration")) {
       world_.chronicle.violation("a link was given up with no fault");
     }
   }
@@ -143,6 +149,14 @@ class Story {
     });
   }
 
+  // It is busiest while there is a migration to spoil.
+  void lie() {
+    const auto moving = [](const Move& move) { return !move.ending; };
+    const bool busy = std::ranges::any_of(world_.oracle.moves(), moving) && ++lies_ < 300;
+    world_.scheduler.sleep(busy ? dice_.scale(100us, 30ms) : dice_.scale(20ms, 500ms));
+    liar_.lie();
+  }
+
   // What else an operator does while migrations run.
   void meddle() {
     constexpr uint32_t kMostSets = 7;
@@ -192,6 +206,31 @@ class Story {
     return options;
   }
 
+  void add_deadline(Machine& source, api::MigrationOptions& options) {
+    options.set_commit_each(true);
+    api::Deadline& deadline = *options.mutable_deadline();
+    deadline.set_within_ms(dice_.scale(20ms, 3s) / 1ms);
+    for (const std::string& vm : idle_vms(source))
+      (*deadline.mutable_priorities())[vm] = dice_.one_of({-1, 0, 0, 7});
+  }
+
+  // Its source loses power at the deadline, wherever the migration then stands.
+  void take_away(const Move& move) {
+    ++actors_;
+    world_.scheduler.spawn([this, &move] {
+      world_.scheduler.sleep(move.options.deadline().within_ms() * 1ms + dice_.scale(1us, 1ms));
+      if (!move.ending) {
+        taken_away_ = true;
+        if (!move.committed.empty())
+          world_.chronicle.reach("a source was taken away between two waves");
+        move.source->crash();
+        world_.scheduler.sleep(dice_.scale(10ms, 8s));
+        move.source->restart();
+      }
+      --actors_;
+    });
+  }
+
   static uint32_t footprint(Machine& machine) {
     std::set<FrameId> frames;
     for (const Copy* const copy :
@@ -200,6 +239,30 @@ class Story {
         frames.insert(copy->frame(page));
     }
     return frames.size();
+  }
+
+  // Now and then the copy is on another host than the VMs will go to.
+  bool prepare_for(Machine& source, Machine& destination) {
+    Machine& holder = dice_.chance(0.85) ? destination : any_machine();
+    const uint64_t limit = dice_.chance(0.5) ? static_cast<uint64_t>(dice_.scale(1e6, 50e6)) : 0;
+    const Result<std::string> id = prepare(source, holder, {}, limit);
+    if (!id.ok()) return false;
+    const auto settled = [&] { return status_of(source, *id).state() > api::Migration::COPYING; };
+    for (uint32_t events = dice_.between(0, 3);; --events) {
+      if (dice_.chance(0.8)) world_.await(settled, 3s, 20ms);
+      world_.scheduler.sleep(dice_.scale(100us, 500ms));
+      if (events == 0) return true;
+      const Names vms = idle_vms(source);
+      const uint32_t event = dice_.between(0, 4);
+      if (event < 2) {
+        add_set(source);
+      } else if (event == 2 && vms.size() > 1) {
+        remove(source, dice_.pick(vms)).IgnoreError();
+      } else {
+        troubled_ = true;
+        trouble_prepared(source, holder);
+      }
+    }
   }
 
   void start_move() {
@@ -211,9 +274,11 @@ class Story {
     Machine& source = *dice_.pick(sources);
     Machine* destination = &source;
     while (destination == &source) destination = &any_machine();
-    if (dice_.chance(0.95)) CHECK(world_.etcd.truth().uncordon(destination->name()).ok());
+    if (dice_.chance(0.95))
+      CHECK(world_.etcd.truth().uncordon(destination->name()).ok() || world_.etcd.restored());
 
-    const bool drain = dice_.chance(0.5);
+    const bool prepared = prepares_ && prepare_for(source, *destination);
+    const bool drain = dice_.chance(prepared ? 0.8 : 0.5);
     Names named = idle_vms(source);
     const double staying = crowded_ ? 0.02 : 0.22;
     std::erase_if(named, [&](const auto&) { return dice_.chance(drain ? 1 - staying : staying); });
@@ -223,7 +288,11 @@ class Story {
       return !move.ending && move.destination == destination;
     };
     const bool has_rival = std::ranges::any_of(world_.oracle.moves(), is_rival);
-    if (!migrate(source, *destination, named, make_up_options(), drain).ok()) return;
+    api::MigrationOptions options = make_up_options();
+    if (has_deadlines_ && dice_.chance(0.7)) add_deadline(source, options);
+    const Result<Move*> move = migrate(source, *destination, named, options, drain);
+    if (!move.ok()) return;
+    if (options.has_deadline() && dice_.chance(0.5)) take_away(**move);
     if (drain && !named.empty()) world_.chronicle.reach("a drain left guests behind");
     if (has_rival) world_.chronicle.reach("two migrations made for one host");
   }
@@ -237,7 +306,14 @@ class Story {
   World& world_;
   Dice& dice_ = world_.dice;
   Chaos chaos_{world_};
+  Liar liar_{world_};
+  uint32_t lies_ = 0;
   const bool crowded_ = dice_.chance(0.02);
+  // By a die of its own, so that the other seeds tell the stories that they always have.
+  const bool has_deadlines_ = Dice(Dice(dice_).bits()).chance(0.15);
+  const bool prepares_ = Dice(~Dice(dice_).bits()).chance(0.15);
+  bool troubled_ = false;
+  bool taken_away_ = false;
   std::vector<Image> images_;
   uint32_t sets_ = 0;
   int actors_ = 0;

@@ -1,5 +1,6 @@
 // A host's memory, its disk and the registry agree about a template, wherever a crash falls.
 
+#include "agent/host/template_file.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -21,7 +22,11 @@ class TemplatesOnDisk : public Stage {
   bool in_memory() {
     return source.agent().hypervisor().store().templates().held_as(image.name).has_value();
   }
-  bool on_disk() { return source.disk.files.contains(image.name); }
+  bool on_disk() { return !source.disk.files.empty(); }
+  std::vector<std::string> files() {
+    const auto names = std::views::keys(source.disk.files);
+    return {names.begin(), names.end()};
+  }
   bool recorded() { return world.etcd.truth().find_template(image.name).ok(); }
 
   // Cuts the power at the command's first gap, then at its second, and so on until it gets through.
@@ -45,6 +50,30 @@ class TemplatesOnDisk : public Stage {
       reboot();
       EXPECT_EQ(in_memory(), on_disk()) << "after a crash at step " << step;
       EXPECT_EQ(recorded(), on_disk()) << "after a crash at step " << step;
+    }
+  }
+
+  // The same for an agent's start, which `prepare` must leave to be done. A reboot follows each.
+  void crash_at_every_step_of_a_start(const std::function<void()>& prepare,
+                                      const std::function<void()>& check) {
+    bool crashed = true;
+    for (int step = 0; crashed && !HasFailure(); ++step) {
+      SCOPED_TRACE(fmt::format("after a crash at step {}", step));
+      prepare();
+      crashed = false;
+      int gaps = 0;
+      source.holds_thread = [&](std::string_view, Gap) {
+        if (crashed || gaps++ < step) return false;
+        crashed = true;
+        source.crash();
+        return true;
+      };
+      source.restart();
+      ASSERT_TRUE(world.await([&] { return crashed || source.healthy(); }, 1min));
+      release();
+      reboot();
+      check();
+      EXPECT_TRUE(crashed || step > 0);
     }
   }
 };
@@ -79,28 +108,6 @@ TEST_F(TemplatesOnDisk, OneThatEtcdHasForgottenIsRecordedAgain) {
   EXPECT_TRUE(in_memory() && recorded());
 }
 
-TEST_F(TemplatesOnDisk, AFileIsNotRefusedBeforeItsDisputeIsNoted) {
-  violation_expected = true;  // The judge does not expect etcd to forget a template.
-  ASSERT_TRUE(create_template(source, image).ok());
-  const Incarnation self = source.agent().host().self;
-  source.crash();
-  ASSERT_TRUE(world.etcd.truth().drop_template(self, image.name).ok());
-  Image other = image;
-  ++other.seed;
-  ASSERT_TRUE(create_template(destination, other).ok());
-
-  std::optional<bool> disputed;
-  source.holds_thread = [&](std::string_view, Gap) {
-    if (!disputed && source.disk.files.contains(image.name + "~refused"))
-      disputed = source.disk.files.contains(image.name + "~disputed");
-    return false;
-  };
-  source.restart();
-  await_agent();
-  release();
-  EXPECT_EQ(disputed, true);
-}
-
 // The host's folder is put back from before the name was given to other bytes.
 class StaleFile : public TemplatesOnDisk {
  protected:
@@ -121,32 +128,18 @@ class StaleFile : public TemplatesOnDisk {
   bool takes_the_name() {
     return world.await([&] { return in_memory(); }, 10s, 100ms);
   }
+  bool is_kept_untagged() { return files().at(0).ends_with("~untagged") && !recorded(); }
 
  private:
   std::map<std::string, std::vector<std::byte>> older_;
 };
 
 TEST_F(StaleFile, TakesNoNameWhereverItsAgentDies) {
-  bool crashed = true;
-  for (int step = 0; crashed; ++step) {
-    put_back();
-    crashed = false;
-    int gaps = 0;
-    source.holds_thread = [&](std::string_view, Gap) {
-      if (crashed || !source.disk.files.contains(image.name + "~disputed") || gaps++ < step)
-        return false;
-      crashed = true;
-      source.crash();
-      return true;
-    };
-    source.restart();
-    ASSERT_TRUE(world.await([&] { return crashed || source.healthy(); }, 1min));
-    release();
-    reboot();
-    ASSERT_FALSE(takes_the_name()) << "after a crash at step " << step;
-    EXPECT_TRUE(source.disk.files.contains(image.name + "~refused") && !recorded());
-    EXPECT_TRUE(crashed || step > 0);
-  }
+  crash_at_every_step_of_a_start([&] { put_back(); },
+                                 [&] {
+                                   EXPECT_FALSE(takes_the_name());
+                                   EXPECT_TRUE(is_kept_untagged());
+                                 });
 }
 
 TEST_F(StaleFile, TakesNoNameThoughItCannotBeRenamed) {
@@ -157,7 +150,7 @@ TEST_F(StaleFile, TakesNoNameThoughItCannotBeRenamed) {
   source.disk.read_only = false;
   reboot();
   EXPECT_FALSE(takes_the_name());
-  EXPECT_TRUE(source.disk.files.contains(image.name + "~refused") && !recorded());
+  EXPECT_TRUE(is_kept_untagged());
 }
 
 TEST_F(StaleFile, NorAfterADeletionThatCouldNotRemoveIt) {
@@ -181,10 +174,71 @@ TEST_F(StaleFile, NorAfterADeletionThatCouldNotReachEtcd) {
       [&](Agent& agent) { return agent.templates().remove(image.name, /*force=*/false); });
   EXPECT_TRUE(absl::IsUnavailable(removed)) << removed;
   etcd_cuts(source) = 0;
-  EXPECT_FALSE(world.await([&] { return !recorded(); }, 30s, 100ms));
+  EXPECT_FALSE(world.await([&] { return recorded(); }, 30s, 100ms));
   source.disk.read_only = false;
   reboot();
   EXPECT_FALSE(takes_the_name());
+}
+
+// Release 0.1.0 wrote the same bytes under other file names.
+class ReleasedFolder : public TemplatesOnDisk {
+ protected:
+  ReleasedFolder() {
+    violation_expected = true;  // The judge does not expect a disk to go back in time.
+    add({"web", 1, 2}, {"web~0123456789abcdef~refused"}, "~untagged");
+    add({"web", 2, 2}, {"web~refused"}, "~untagged");
+    add({"web", 3, 2}, {"web", "web~fedcba9876543210~refused"}, "");
+    add({"db", 4, 2}, {"db~refused"}, "");
+    released_["db~disputed"];
+  }
+
+  void add(const Image& made, const std::vector<std::string>& names, const std::string& ending) {
+    api::TemplateFile label = label_of({made.name, "", made.pages});
+    label.mutable_header()->mutable_generated()->set_seed(made.seed);
+    label.set_digest(TemplateImage(label.header(), nullptr).digest().value());
+    const Arena& arena = source.agent().hypervisor().store().arena();
+    CHECK(TemplateFileWriter(source.disk, arena).finish(label, {}).ok());
+    const auto [file, bytes] = *source.disk.files.begin();
+    for (const std::string& name : names) released_[name] = bytes;
+    upgraded_[file + ending] = bytes;
+    source.disk.files.clear();
+  }
+
+  void put_back() {
+    source.crash();
+    source.disk.files = released_;
+  }
+
+  void expect_both_in_use() {
+    for (const char* const name : {"web", "db"}) {
+      const records::Template meant = world.etcd.truth().find_template(name).value();
+      EXPECT_TRUE(upgraded_.contains(meant.name() + "@" + meant.digest()));
+      const TemplateIndex& index = source.agent().hypervisor().store().templates();
+      EXPECT_EQ(index.entries().at(index.held_as(name).value()).identity.digest, meant.digest());
+    }
+  }
+
+  std::map<std::string, std::vector<std::byte>> released_;
+  std::map<std::string, std::vector<std::byte>> upgraded_;
+};
+
+TEST_F(ReleasedFolder, OpensWholeWhereverItsAgentDies) {
+  crash_at_every_step_of_a_start([&] { put_back(); },
+                                 [&] {
+                                   expect_both_in_use();
+                                   EXPECT_TRUE(source.disk.files == upgraded_)
+                                       << testing::PrintToString(files());
+                                 });
+}
+
+TEST_F(ReleasedFolder, IsUsedAsItIsOnAReadOnlyDisk) {
+  put_back();
+  source.disk.read_only = true;
+  reboot();
+  expect_both_in_use();
+  source.disk.read_only = false;
+  reboot();
+  EXPECT_TRUE(source.disk.files == upgraded_) << testing::PrintToString(files());
 }
 
 }  // namespace

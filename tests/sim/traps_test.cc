@@ -179,7 +179,9 @@ TEST_F(Trap, TheAuditFindsAWriteThatWasNeverLoggedEvenOnceTheLentGuestHasOverwri
   source.holds_thread =
       destination.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
   AWAIT(count(Kind::kRunning) == 1);
-  EXPECT_FALSE(write(vms[0], 0));
+  Client writer = client(vms[0]);
+  EXPECT_TRUE(writer.write(0, kPatience));
+  EXPECT_EQ(writer.redirects(), 2);  // The lent guest did not answer, but sent it home.
   EXPECT_EQ(finish(), api::Migration::ABORTED);
   EXPECT_THAT(move->ending->reason(), HasSubstr("the audit failed"));
   EXPECT_THAT(move->ending->reason(), testing::EndsWith("in page 0"));

@@ -19,6 +19,9 @@ class Waiting : public Stage {
   void start_paused() {
     start(vms, Options::PRECOPY);
     AWAIT(count(Kind::kReady) > 0);
+    pause();
+  }
+  void pause() {
     const auto pause = [&](Agent& agent) {
       return agent.migrations().pause(move->id, "me").status();
     };
@@ -88,6 +91,24 @@ TEST_F(Waiting, APausedMigrationOutlastsEachOfTwoCuts) {
     cut_link(0);
   }
   world.scheduler.sleep(1s);
+  resume();
+  EXPECT_EQ(finish(), Migration::COMMITTED) << move->ending->reason();
+}
+
+TEST_F(Waiting, APauseHoldsBackWhatARecalledGuestHadAskedFor) {
+  const Names sharers = make_guests(1);
+  held = [](const Crossing& crossing) { return crossing.header.has_fetch(); };
+  bandwidth_bits_per_s = 1'000'000;
+  start(sharers, Options::POSTCOPY);
+  AWAIT(report().vms_lent() == 1);
+  std::ignore = read(sharers[0], 31, 100ms);
+  AWAIT(count(Kind::kFetch) > 0);
+  pause();
+  AWAIT(report().waits_for() == Migration::OPERATOR);
+  const uint64_t sent = report().shared_frames_sent();
+  release();
+  world.scheduler.sleep(1s);
+  EXPECT_EQ(report().shared_frames_sent(), sent);
   resume();
   EXPECT_EQ(finish(), Migration::COMMITTED) << move->ending->reason();
 }

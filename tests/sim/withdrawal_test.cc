@@ -1,7 +1,5 @@
 // A guest's process fails on the destination while the list of arrivals is on its way.
 
-#include <gtest/gtest-spi.h>
-
 #include "migration/protocol/timing.h"
 #include "sim/formats.h"
 #include "sim/stage.h"
@@ -132,8 +130,9 @@ class LateWithdrawal : public Withdrawal {
     world.scheduler.thaw(agent);
     world.scheduler.sleep(2 * kSilenceLimit);
     ASSERT_TRUE(cancel(*move).ok());
-    ASSERT_EQ(finish(), Migration::COMMITTED);
-    ASSERT_EQ(move->ending->quarantined_vms_size(), 3);
+    ASSERT_TRUE(await_operator());
+    ASSERT_EQ(report().quarantined_vms_size(), 3);
+    ASSERT_THAT(report().committed_vms(), testing::IsEmpty());
   }
 
   void refuse_it() {
@@ -146,6 +145,12 @@ class LateWithdrawal : public Withdrawal {
   void overtake_it() {
     ASSERT_NO_FATAL_FAILURE(cancel_first());
     refuse_it();
+  }
+
+  void expect_only_the_others_moved(const api::Migration& status) {
+    EXPECT_EQ(status.state(), Migration::ABORTED);
+    EXPECT_THAT(status.committed_vms(), testing::ElementsAreArray(others));
+    EXPECT_THAT(status.quarantined_vms(), testing::IsEmpty());
   }
 
   // The record is closed once no copy is left in quarantine.
@@ -168,7 +173,7 @@ TEST_F(LateWithdrawal, NoCounterOfTheDestinationFalls) {
     ASSERT_GE(now.vms_committed, before.vms_committed);
     before = now;
   }
-  EXPECT_EQ(before.by_state[Migration::COMMITTED], 1);  // As the source has reported it.
+  EXPECT_EQ(before.by_state[Migration::ABORTED], 1);  // As the source has reported it.
 }
 
 TEST_F(LateWithdrawal, AListOnWhichACancelHasActedStands) {
@@ -176,17 +181,14 @@ TEST_F(LateWithdrawal, AListOnWhichACancelHasActedStands) {
   EXPECT_EQ(list_in(world.etcd, move->id), vms);
 }
 
-TEST_F(LateWithdrawal, TheSourcesNextAgentReportsTheSameEnd) {
+TEST_F(LateWithdrawal, TheSourcesNextAgentReportsTheTrueEnd) {
   ASSERT_NO_FATAL_FAILURE(cancel_first());
   world.scheduler.sleep(1s);
   source.kill_agent();
   ASSERT_NO_FATAL_FAILURE(refuse_it());
   source.restart();
   world.scheduler.sleep(5s);
-  EXPECT_EQ(report().state(), Migration::COMMITTED);
-  EXPECT_THAT(report().committed_vms(), testing::ElementsAreArray(vms));
-  EXPECT_THAT(report().quarantined_vms(), testing::IsEmpty());
-  EXPECT_THAT(report().resolved_vms(), testing::ElementsAre(vms[0]));
+  expect_only_the_others_moved(report());
   EXPECT_TRUE(read(vms[0], 1));
 }
 
@@ -195,8 +197,7 @@ TEST_F(LateWithdrawal, AGuestThatIsRefusedAfterTheCancelRunsAtHome) {
   EXPECT_TRUE(copy(vms[0], source).is(Standing::kResident));
   EXPECT_TRUE(write(vms[0], 1));
   EXPECT_EQ(world.etcd.truth().vm(vms[0]).value().host(), source.name());
-  EXPECT_EQ(recorded().state(), Migration::COMMITTED);
-  EXPECT_THAT(recorded().resolved_vms(), testing::ElementsAre(vms[0]));
+  expect_only_the_others_moved(recorded());
 }
 
 TEST_F(LateWithdrawal, ItDoesSoThoughTheAgentDiesAsItTakesItBack) {
@@ -213,8 +214,7 @@ TEST_F(LateWithdrawal, ItDoesSoThoughTheAgentDiesAsItTakesItBack) {
   EXPECT_TRUE(live_on(source, {vms[0]}, 5s));
   EXPECT_TRUE(write(vms[0], 1));
   world.scheduler.sleep(5s);
-  EXPECT_EQ(recorded().state(), Migration::COMMITTED);
-  EXPECT_THAT(recorded().resolved_vms(), testing::ElementsAre(vms[0]));
+  expect_only_the_others_moved(recorded());
 }
 
 TEST_F(LateWithdrawal, OrJustAfterwards) {
@@ -226,8 +226,7 @@ TEST_F(LateWithdrawal, OrJustAfterwards) {
   source.restart();
   world.scheduler.sleep(5s);
   EXPECT_TRUE(write(vms[0], 1));
-  EXPECT_EQ(recorded().state(), Migration::COMMITTED);
-  EXPECT_THAT(recorded().resolved_vms(), testing::ElementsAre(vms[0]));
+  expect_only_the_others_moved(recorded());
 }
 
 TEST_F(LateWithdrawal, ButNotIfTheOperatorHasDiscardedIt) {
@@ -235,15 +234,15 @@ TEST_F(LateWithdrawal, ButNotIfTheOperatorHasDiscardedIt) {
   ASSERT_TRUE(discard(source, vms[0]).ok());
   ASSERT_NO_FATAL_FAILURE(refuse_it());
   EXPECT_EQ(source.agent().hypervisor().find(vms[0]), nullptr);
+  expect_only_the_others_moved(recorded());
 }
 
-// A known defect: see journal/open.md. The destination never ran the guest, and has said so.
 TEST_F(LateWithdrawal, AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved) {
   ASSERT_NO_FATAL_FAILURE(overtake_it());
   ASSERT_NE(move->member(vms[0]).taken_over_by, &destination);
   EXPECT_TRUE(live_on(source, {vms[0]}, 10s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(report().committed_vms(), testing::ElementsAreArray(others)),
-                          "committed_vms");
+  expect_only_the_others_moved(*move->ending);
+  EXPECT_TRUE(has_figures(*move->ending));
 }
 
 }  // namespace

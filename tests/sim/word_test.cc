@@ -113,15 +113,18 @@ TEST_F(Words, ANewAgentKeepsToTheEndThatTheLastOneReported) {
   destination.crash();
   world.scheduler.sleep(10s);
   ASSERT_TRUE(cancel(*move).ok());
-  ASSERT_EQ(finish(), api::Migration::COMMITTED);
+  ASSERT_TRUE(await_operator());
   ASSERT_TRUE(discard(source, vms[0]).ok());
   source.kill_agent();
   source.restart();
   world.scheduler.sleep(5s);
-  EXPECT_EQ(report().state(), api::Migration::COMMITTED);
-  EXPECT_THAT(report().resolved_vms(), ElementsAre(vms[0]));
+  EXPECT_TRUE(awaits_operator(report()));
+  EXPECT_THAT(report().quarantined_vms(), ElementsAre(vms[1]));
   ASSERT_TRUE(revive(source, vms[1]).ok());
+  remove_by_force(world, vms[0]);
   EXPECT_TRUE(world.await([&] { return !world.etcd.truth().migration(move->id)->open; }, 10s));
+  EXPECT_EQ(report().state(), api::Migration::ABORTED);
+  EXPECT_THAT(report().committed_vms(), IsEmpty());
   destination.restart();
 }
 
@@ -182,19 +185,21 @@ TEST_F(Words, ALateWordEndsTheQuarantineThatACancelBegan) {
   start_and_freeze_before_the_word();
   world.scheduler.sleep(10s);
   ASSERT_TRUE(cancel(*move).ok());
-  finish();
-  EXPECT_THAT(move->ending->quarantined_vms(), UnorderedElementsAreArray(vms));
+  ASSERT_TRUE(await_operator());
+  EXPECT_THAT(report().quarantined_vms(), UnorderedElementsAreArray(vms));
 
   world.scheduler.thaw(destination.agent().process());
   AWAIT(source.agent().hypervisor().vms().empty());
   AWAIT(report().quarantined_vms().empty());
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  EXPECT_THAT(move->ending->quarantined_vms(), IsEmpty());
 }
 
 TEST_F(Words, AnOldAddressRedirectsForAMinuteAfterItsQuarantineHasEnded) {
   start_and_freeze_before_the_word();
   world.scheduler.sleep(10s);
   ASSERT_TRUE(cancel(*move).ok());
-  finish();
+  ASSERT_TRUE(await_operator());
   const Copy& old = copy(vms[0], source);
   world.scheduler.thaw(destination.agent().process());
   AWAIT(source.agent().hypervisor().vms().empty());

@@ -9,7 +9,9 @@
 #include "sim/machine.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
+#include "sim/priorities.h"
 #include "sim/reports.h"
+#include "sim/restores.h"
 #include "sim/scheduler.h"
 #include "sim/standstill.h"
 
@@ -46,6 +48,8 @@ struct World {
   Reports reports{*this};
   Standstill standstill{*this};
   Deadlines deadlines{*this};
+  Priorities priorities{*this};
+  Restores restores{*this};
 };
 
 }  // namespace caravan::sim

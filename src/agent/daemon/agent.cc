@@ -6,34 +6,41 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "agent/daemon/cap.h"
 #include "agent/daemon/census.h"
+#include "agent/daemon/describe.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/log.h"
+#include "agent/daemon/memo_file.h"
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
+#include "agent/daemon/native_save_folder.h"
+#include "agent/daemon/port_ledger.h"
 #include "agent/daemon/ports.h"
-#include "agent/daemon/rivals.h"
 #include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
-#include "agent/host/losses.h"
+#include "agent/host/disk_custody.h"
 #include "agent/host/reconciler.h"
+#include "agent/host/saves.h"
 #include "agent/host/settlement.h"
-#include "agent/host/trails.h"
+#include "agent/host/sync_loop.h"
+#include "agent/host/template_reports.h"
 #include "agent/host/unmade_vms.h"
+#include "agent/host/vm_disks.h"
 #include "base/process.h"
 #include "base/random.h"
 #include "base/signals.h"
 #include "base/threads.h"
 #include "base/units.h"
-#include "hypervisor/simulated/orphans.h"
-#include "registry/etcd_store.h"
-#include "registry/revision_watch.h"
+#include "hypervisor/kinds/kinds.h"
+#include "hypervisor/process/orphans.h"
+#include "registry/backoff.h"
+#include "registry/hosts_service.h"
 
 namespace caravan {
 namespace {
 
 constexpr int kThreadsOfAMigration = 36;  // At either end, with all of its streams.
-constexpr Duration kDefenceInterval = 1min;
 
 Status check(const AgentOptions& options) {
   constexpr uint64_t kMostBytes = 4096 * kGiB;
@@ -54,34 +61,54 @@ Status check(const AgentOptions& options) {
 // Once a process has threads, the kernel stops it for tens of milliseconds whenever its table of
 // descriptors has to grow. That would happen as a group arrives, under the host's lock.
 void make_room_for_descriptors() {
-  constexpr int kDescriptors = 8000;
-  const Fd high(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kDescriptors));
+  constexpr int kDescriptors = 20'000;
+  const Fd high(
+      ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(kDescriptors, ::getdtablesize()) - 1));
 }
 
 // Returns the signals that end the agent, which from here on only sigwait takes.
 sigset_t set_up_process(const std::string& name) {
   allow_all_descriptors();
   make_room_for_descriptors();
-  const sigset_t endings = hold_endings();
+  sigset_t endings = hold_endings();
+  ::sigaddset(&endings, SIGPWR);
+  ::pthread_sigmask(SIG_BLOCK, &endings, nullptr);
+  std::signal(SIGXFSZ, SIG_IGN);  // A save that is too large fails instead.
   start_logging(name);
   return endings;
 }
 
-// Repeats `attempt` while etcd cannot be reached, unless the agent is told to end.
-Status once_etcd_answers(const sigset_t& endings, const std::function<Status()>& attempt) {
-  while (true) {
-    Status status = attempt();
-    if (status.code() != Code::kUnavailable) return status;
-    spdlog::warn("waiting for etcd: {}", message_of(status));
-    constexpr timespec kPause{.tv_nsec = 500'000'000};
-    if (::sigtimedwait(&endings, nullptr, &kPause) > 0) return status;
-  }
-}
+bool host_goes_down = false;  // Only the main thread uses it.
 
 // Returns whether to go on.
 bool pause_unless_ended(const sigset_t& endings, Duration time) {
   const timespec pause{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-  return ::sigtimedwait(&endings, nullptr, &pause) < 0;
+  const int signal = ::sigtimedwait(&endings, nullptr, &pause);
+  host_goes_down |= signal == SIGPWR;
+  return signal < 0;
+}
+
+void rescue_vms_if_host_goes_down(Saves& saves, const AgentOptions& options,
+                                  const sigset_t& endings) {
+  while (!pause_unless_ended(endings, 0s)) continue;  // SIGTERM overtakes SIGPWR.
+  if (!host_goes_down) return;
+  spdlog::info("the host is going down, so its VMs are moved or saved");
+  saves.shut_down(options.shutdown_moves);
+}
+
+NativeSaveFolder save_folder_of(const AgentOptions& options) {
+  return NativeSaveFolder((options.save_dir.empty() ? options.state_dir : options.save_dir) /
+                          (options.name + ".saves"));
+}
+
+// Repeats `attempt` while etcd cannot be reached, unless the agent is told to end.
+Status once_etcd_answers(const sigset_t& endings, const std::function<Status()>& attempt) {
+  for (Backoff pauses(500ms, 2s);;) {
+    Status status = attempt();
+    if (status.code() != Code::kUnavailable) return status;
+    spdlog::warn("waiting for etcd: {}", message_of(status));
+    if (!pause_unless_ended(endings, pauses.next())) return status;
+  }
 }
 
 Search search_for(const AgentOptions& options, const sigset_t& endings) {
@@ -93,16 +120,20 @@ Search search_for(const AgentOptions& options, const sigset_t& endings) {
   return search;
 }
 
-// The state folder's token counts only if it finds something. Otherwise this waits for etcd's.
-Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry,
-                                 const sigset_t& endings) {
+// The state folder's token counts only if it finds something. Otherwise this waits for etcd's,
+// unless the host may have work to do without that: to resume saved VMs, or a local move.
+Result<Orphans> find_inheritance(const AgentOptions& options, HostRegistry& registry,
+                                 bool works_alone, const sigset_t& endings) {
   if (const std::optional<std::string> remembered = remembered_token(options)) {
     ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*remembered, search_for(options, endings)));
     if (orphans.arena) return orphans;
   }
   Result<std::string> token;
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
-    return (token = recorded_token(registry, options, search_for(options, endings))).status();
+    token = recorded_token(registry, options, search_for(options, endings));
+    if (works_alone && absl::IsUnavailable(token.status()))
+      token = token_of_guests(options, search_for(options, endings));
+    return token.status();
   }));
   const Search search = search_for(options, endings);
   ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*token, search));
@@ -112,16 +143,6 @@ Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry
   if (other == *token) return orphans;
   ASSIGN_OR_RETURN(Orphans others, find_orphans(other, search));
   return others.arena ? std::move(others) : std::move(orphans);
-}
-
-Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orphans& orphans) {
-  const auto capacity = static_cast<uint32_t>(options.memory_bytes / kPageBytes);
-  std::optional<Arena> left = std::move(orphans.arena);
-  if (!left) return FrameStore::create(capacity, options.store_file);
-  if (left->capacity() != capacity) {
-    spdlog::warn("the cap stays at {} while the host has VMs", format_frames(left->capacity()));
-  }
-  return FrameStore::adopt(*std::move(left));
 }
 
 // Lent guests stay stopped until an agent runs, so a bad disk must not keep one from starting.
@@ -148,7 +169,7 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
   record.set_token(orphans.claim.token());
   record.set_api_address(ports.api_address().to_string());
   record.set_data_address(ports.data_address().to_string());
-  record.set_memory_cap_bytes(store.capacity() * kPageBytes);
+  record.set_memory_cap_bytes(store.cap() * kPageBytes);
   record.mutable_labels()->insert(options.labels.begin(), options.labels.end());
   return record;
 }
@@ -168,9 +189,9 @@ Residents residents_of(HostLock& lock, Hypervisor& hypervisor) {
 // The name is taken while an agent at another address shows signs of life, which last a few seconds
 // longer than it does, and as long again after each election in etcd. That agent may act meanwhile,
 // so each attempt has its own checks.
-Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
+Result<Incarnation> join_fleet(HostRegistry& registry, const AgentOptions& options,
                                const records::Host& record, const Residents& residents,
-                               const sigset_t& endings) {
+                               const sigset_t& endings, bool waits_for_etcd = true) {
   const auto attempt = [&]() -> Result<Incarnation> {
     RETURN_IF_ERROR(confirm_token(registry, options, record.token(), search_for(options, endings)));
     RETURN_IF_ERROR(confirm_machine(registry, options, residents));
@@ -181,8 +202,9 @@ Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
     const Instant deadline = Clock::now() + 7s;
     while ((self = attempt()).status().code() == Code::kAlreadyExists && Clock::now() < deadline)
       std::this_thread::sleep_for(250ms);
+    if (absl::IsUnavailable(self.status()) && !waits_for_etcd) return ok();
     if (absl::IsAlreadyExists(self.status()) && last_agent_may_be_gone(registry, options))
-      self = error(Code::kUnavailable, "the lease of the last agent has yet to end");
+      self = error(Code::kUnavailable, "the last agent has yet to be missed");
     return self.status();
   }));
   return self;
@@ -197,12 +219,6 @@ Cached<api::Census> census_of(Host& host) {
           }};
 }
 
-void report_setback(EventLog& events, Revision from, Revision to) {
-  const std::string what = fmt::format("its revision went back from {} to {}", raw(from), raw(to));
-  spdlog::error("etcd has lost data: {}; see \"After etcd has lost data\" in etcd.md", what);
-  events.note({"etcd-lost-data", what});
-}
-
 // Other threads are using everything, so the process ends without unwinding.
 [[noreturn]] void quit(const Status& why) {
   if (!why.ok()) spdlog::error("{}", message_of(why));
@@ -211,8 +227,8 @@ void report_setback(EventLog& events, Revision from, Revision to) {
 }
 
 // No later agent of this machine may get the name, so this one must obey what deletions there are.
-[[noreturn]] void give_up_name(Reconciler& reconciler, const Status& why) {
-  if (const Status ended = reconciler.end_deleted(Reconciler::Look::kPartial); !ended.ok())
+[[noreturn]] void give_up_name(Host& host, const Status& why) {
+  if (const Status ended = end_deleted(host); !ended.ok())
     spdlog::warn("VMs that have been deleted may run on: {}", message_of(ended));
   quit(why);
 }
@@ -232,40 +248,28 @@ bool every_vm_has_a_process(Host& host) {
   return false;
 }
 
-[[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
-                       EventLog& events, const Uptime& uptime, std::atomic<bool>& setback,
-                       const sigset_t& endings) {
-  Instant defence_due = Clock::now() + kDefenceInterval;
-  bool stopping = false;
-  // The time that a failure took counts, so that an agent which is cut off is always asking.
-  for (Instant due = Clock::now() + Registry::kAliveInterval;;) {
-    stopping |= !pause_unless_ended(endings, std::max(due - Clock::now(), Duration::zero()));
-    if (stopping && every_vm_has_a_process(host)) break;
-    due = Clock::now() + Registry::kAliveInterval;
-    Status alive = host.registry.keep_alive(host.self);
-    // A forger can take the name and leave the lease.
-    if (alive.ok() && host.security && Clock::now() >= defence_due) {
-      defence_due = Clock::now() + kDefenceInterval;
-      const Status defended = host.registry.defend_name(host.self);
-      if (absl::IsAborted(defended)) alive = defended;
-    }
-    if (alive.code() == Code::kAborted) give_up_name(reconciler, alive);
-    monitor.note_registry(alive.ok());
-    host.note_registry(alive.ok());
-    if (setback.exchange(false)) reconciler.alert();
-    if (alive.ok()) reconciler.attend();
+[[noreturn]] void live(Host& host, Migrations& migrations, SyncLoop& loop, EventLog& events,
+                       const Uptime& uptime, const sigset_t& endings,
+                       const std::function<void()>& on_ending) {
+  {
+    const Thread syncing(host.platform, "sync", [&] {
+      if (const Status ended = loop.run(); !ended.ok()) give_up_name(host, ended);
+    });
+    while (pause_unless_ended(endings, 1h)) continue;
+    on_ending();
+    while (!every_vm_has_a_process(host)) host.platform.sleep(kAliveInterval);
+    loop.stop();
   }
-  spdlog::info("stopping; the VMs run on");
+  spdlog::info(host_goes_down ? "stopping" : "stopping; the VMs run on");
   const BackgroundCall<bool> noted(host.platform, [&] {  // The disk may hang.
     uptime.note_stopped();
     return true;
   });
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
-  host.trails->flush();
   std::ignore = noted.result(1s);
-  events.note({"agent-stopped", "its VMs run on"});
+  events.note({"agent-stopped", host_goes_down ? "its host is going down" : "its VMs run on"});
   events.flush();
-  host.registry.sign_off(host.self).IgnoreError();
+  host.registry.sign_off().IgnoreError();
   const Locked locked(host.lock);
   host.lock.wait_until(
       [&]() REQUIRES(host_lock) { return host.hypervisor.select(lacks_a_process).empty(); },
@@ -273,37 +277,65 @@ bool every_vm_has_a_process(Host& host) {
   quit(ok());
 }
 
-// Settles what the last agent left, and only then takes commands and migrations.
+[[noreturn]] void keep_disks(Host& host, const Templates& templates) {
+  for (;; host.platform.sleep(500ms)) {
+    claim_moved_disks(host).IgnoreError();
+    host.disks->tend();
+    host.disks->bases().keep_only([&] { return templates.disks(); });
+  }
+}
+
+// Joins the fleet, settles what the last agent left, and only then takes commands and migrations.
+// Until then it serves its residents, and can save, resume and locally move them.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
                         GuestPorts& guest_ports, Orphans& orphans, EventLog& events,
-                        NoticeReader& notices, const Uptime& uptime, std::atomic<bool>& setback,
-                        const sigset_t& endings) {
+                        NoticeReader& notices, SiteFile& site, const Uptime& uptime,
+                        const sigset_t& endings, const std::function<Result<Incarnation>()>& join) {
+  Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
+  NativeSaveFolder save_folder = save_folder_of(options);
+  Saves saves({host, save_folder, [&](const Deed& deed) { events.note(deed); },
+               std::bind_front(&GuestPorts::lease, &guest_ports)},
+              migrations);
+  saves.recover();
+  LocalMoves local_moves(host, migrations, site, options.state_dir / (options.name + ".local"),
+                         ports.tls(), ports.data_address());
+  local_moves.recover();
+  PortLedger ledger(host, guest_ports, local_moves, options.listen.ip());
+  ports.open_locally(host, migrations, saves, local_moves);
+  const auto on_ending = [&] { rescue_vms_if_host_goes_down(saves, options, endings); };
+
+  const Result<Incarnation> self = join();
+  if (!self.ok()) on_ending();
+  if (absl::IsAlreadyExists(self.status())) give_up_name(host, self.status());
+  if (!self.ok()) quit(self.status());
+  host.self.number = self->number;
   events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
-  NativeFolder marks_folder(options.state_dir / (options.name + ".template-marks"));
-  TemplateMarks marks(marks_folder);
-  Templates templates(host, folder, &marks);
-  Reconciler reconciler(host, challenger(host, ports.peers(), ports.tls()));
-  Migrations migrations(host, [&](const api::Migration& status) {
-    events.note_ending(status);
-    reconciler.alert();
+  Templates templates(host, folder);
+  SyncLoop loop(host);
+  TemplateReports template_reports(host, templates, loop);
+  Reconciler reconciler(host, loop, [&](const std::string& what) {
+    events.note({"vm-lost", what});
   });
 
-  // A step can fail because a forger has taken the host's name, and is then repeated.
   const auto catch_up = [&](const std::function<Status()>& step) {
-    const Status status = once_etcd_answers(endings, [&] {
-      Status done = step();
-      if (!absl::IsAborted(done) || !host.security) return done;
-      RETURN_IF_ERROR(host.registry.defend_name(host.self));
-      return Status(Code::kUnavailable, done.message());
-    });
-    if (!status.ok()) quit(status);
+    const Status status = once_etcd_answers(endings, step);
+    if (status.ok()) return;
+    on_ending();
+    quit(status);
   };
-  catch_up([&] { return notices.look(); });  // First, so that nobody who is revoked is obeyed.
+  loop.add({.hear = [&](const auto&, const auto& answer) {
+    notices.hear(answer.notices());
+    site.hear(answer);
+    ports.local().note_heard();
+  }});
+  catch_up([&] {  // First, so that nobody who is revoked is obeyed.
+    const Result<calls::Synced> answer = host.registry.sync();
+    if (answer.ok()) notices.hear(answer->notices());
+    return answer.status();
+  });
   catch_up([&] { return migrations.recover(); });
-  catch_up([&] { return note_forgotten_departures(host); });
   catch_up([&] { return take_back_noted_records(host); });
-  catch_up([&] { return reconciler.note_inheritance(); });
   catch_up([&] {
     const Status reconciled = reconciler.reconcile();
     if (absl::IsUnavailable(reconciled) || absl::IsAborted(reconciled)) return reconciled;
@@ -311,29 +343,41 @@ bool every_vm_has_a_process(Host& host) {
     return ok();
   });
   orphans.end_forwarders();
-  guest_ports.open([&](const PortBlocks::Choice& choose) {
-    // Nobody adopts the addresses that an earlier agent left redirecting.
-    const Duration cooldown = kRedirectFor + GuestPorts::kCooldown;
-    return host.registry.hold_ports(host.self, options.listen.ip(), cooldown, choose);
-  });
-  catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
+  ledger.note_registered();
+  catch_up([&] { return template_reports.restore(); });  // No running guest waits for it.
+  saves.note_registered();
 
   std::thread([&] {
-    keep_house(host, templates, migrations, guest_ports, events, options.history);
+    keep_house(host, templates, migrations, guest_ports, events, loop, options.history, [&] {
+      ledger.catch_up();
+      site.refresh(host);
+      local_moves.tend();
+    });
   }).detach();
   Cached<api::Census> census = census_of(host);
   uptime.note_running();
-  host.platform.spawn("trails", [&] {
-    while (true) host.trails->make_durable();
-  });
   ports.open(host, templates, migrations, census);
   host.platform.spawn("templates", [&] {
     while (true) host.platform.sleep(templates.repair_files());
   });
+  host.platform.spawn("disks", [&] { keep_disks(host, templates); });
   keep_spare_threads(kThreadsOfAMigration);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
-               format_frames(host.store().capacity()));
-  live(host, migrations, reconciler, ports.monitor(), events, uptime, setback, endings);
+               format_frames(host.store().cap()));
+  loop.add({.fill = [&](calls::Sync& request) {
+    *request.mutable_figures() = describe_host(host, templates);
+    request.mutable_figures()->clear_labels();  // They are in its record.
+  }});
+  loop.add({.ended = [&](const Status& status) { ports.monitor().note_registry(status.ok()); }});
+  loop.add({.hear = [&, losses = uint64_t{0}](const auto&, const auto&) mutable {
+    const uint64_t now = host.registry.membership().losses();
+    if (std::exchange(losses, now) == now) return;
+    spdlog::warn("etcd has lost data, and this host has rejoined it; see `caravan etcd recovery`");
+    events.note({"etcd-lost-data", "the host has rejoined it"});
+    guest_ports.doubt_ledger();
+  }});
+  loop.hasten();  // For the first figures.
+  live(host, migrations, loop, events, uptime, endings, on_ending);
 }
 
 }  // namespace
@@ -343,74 +387,69 @@ Status run_agent(const AgentOptions& options) {
   const sigset_t endings = set_up_process(options.name);
   const absl::Cleanup flush_log = [] { spdlog::default_logger()->flush(); };
   ASSIGN_OR_RETURN(const TlsContext tls, make_tls_context(options.security));
-  ASSIGN_OR_RETURN(const std::shared_ptr<Store> etcd,
-                   connect_to_etcd(options.etcd_urls, options.security, hash_text(options.name)));
-  EventLog events(*etcd, options.name);
-  std::atomic<bool> setback = false;
-  const auto on_setback = [&](Revision from, Revision to) {
-    report_setback(events, from, to);
-    setback = true;
-  };
-  Registry registry(watch_revisions(etcd, on_setback), options.security);
-  NoticeReader notices(options, registry, events);
+  ASSIGN_OR_RETURN(HostRegistry::Channel channel,
+                   connect_as_host(options.etcd_urls, options.security, hash_text(options.name)));
+  HostRegistry registry(options.name, std::move(channel));
+  MemoFile memo(options, registry);
+  SiteFile site(options);
+  EventLog events(registry, options.name);
+  NoticeReader notices(options, events);
   Uptime uptime(options);
-  Ports ports(options, tls, events, notices, uptime);
+  Ports ports(options, tls, events, notices, uptime, memo);
   RETURN_IF_ERROR(ports.listen());
 
-  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
-  ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store, open_store(options, orphans));
-  const records::Host record = record_of(options, ports, orphans, *store);
+  NativeSaveFolder save_folder = save_folder_of(options);
+  const bool has_saves = Saves::any_in(save_folder);
+  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry,
+                                                     has_saves || site.has_neighbours(), endings));
+  ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,
+                   open_store(options, std::move(orphans.arena)));
+  records::Host record = record_of(options, ports, orphans, *store);
   // With no guest waiting, a name that is taken is found out while it is still safe to return.
   Result<Incarnation> self;
   if (orphans.guests.empty()) {
     ASSIGN_OR_RETURN(orphans.arena_lock, lock_arena(store->arena()));
-    if (!uptime.has_note()) {
-      RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
-        return confirm_vms_gone(*etcd, registry, options, search_for(options, endings));
-      }));
-    }
-    ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, {}, endings));
-    RETURN_IF_ERROR(confirm_no_orphans(orphans.claim, search_for(options, endings)));
+  }
+  if (orphans.guests.empty() && !has_saves) {
+    self = join_fleet(registry, options, record, {}, endings, !site.has_neighbours());
+    if (!site.has_neighbours() || !absl::IsUnavailable(self.status()))
+      RETURN_IF_ERROR(self.status());
   }
 
   ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.claim));
   RETURN_IF_ERROR(forward_signals(spawner, orphans.guests));
   uptime.take_over(spawner, std::move(orphans.sentinels));
-  NativePlatform platform(tls, ports.peers());
+  NativePlatform platform(tls);
   NativeLock lock;
   GuestPorts guest_ports(options.listen, options.guest_ports);
-  GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
+  GuestProcesses processes(all_kinds(options.bridge), lock, store->arena(), spawner, guest_ports);
   Hypervisor hypervisor(lock, std::move(store), processes);
   {
     const Locked locked(lock);
     processes.adopt(orphans, hypervisor);
+    fit_cap(options, hypervisor.store());
+    record.set_memory_cap_bytes(hypervisor.store().cap() * kPageBytes);
   }
   std::thread([&] { processes.serve(hypervisor); }).detach();
+  VmDisks disks(lock, hypervisor, options.state_dir, options.name, base_named_by);
   resume_guests_without_leave(platform, lock, hypervisor);
+  disks.load();
 
-  // The residents are served from here on. All else waits for etcd.
-  if (!self.ok())
-    self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
-  if (!self.ok() && !absl::IsAlreadyExists(self.status())) quit(self.status());
-  Trails trails(options.state_dir / (options.name + ".trails"));
   NativeFolder unmade(options.state_dir / (options.name + ".unmade"));
   Host host{platform,
             lock,
             hypervisor,
             registry,
-            self.value_or(Incarnation{options.name}),
+            Incarnation{options.name},
             options.labels,
             guest_log(options),
             options.security,
-            &trails,
             &unmade};
-  if (!self.ok()) {
-    if (!notices.look().ok()) quit(self.status());  // Nobody who is revoked may be obeyed.
-    Reconciler reconciler(host);
-    give_up_name(reconciler, self.status());
-  }
-  remember_signing(options);
-  serve(options, host, ports, guest_ports, orphans, events, notices, uptime, setback, endings);
+  host.disks = &disks;
+  serve(options, host, ports, guest_ports, orphans, events, notices, site, uptime, endings, [&] {
+    if (self.ok()) return self;
+    return join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
+  });
 }
 
 }  // namespace caravan

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
-#include "agent/daemon/rivals.h"
 #include "base/threads.h"
 #include "migration/transport/greeting.h"
 
@@ -14,42 +14,71 @@ namespace caravan {
 void DataPort::serve(const Fd& listener) {
   while (true) {
     wait_for(listener.get(), POLLIN, 1h);
-    greeters_.acquire();
-    start_thread([this, socket = std::make_shared<Fd>(accept_from(listener))] {
-      const Status admitted = *socket ? admit_caller(std::move(*socket)) : ok();
-      if (!admitted.ok())
-        spdlog::warn("turned away a caller on the data port: {}", message_of(admitted));
-      greeters_.release();
-    });
+    accept_one(listener);
   }
+}
+
+void DataPort::accept_one(const Fd& listener) {
+  greeters_.acquire();
+  start_thread([this, socket = std::make_shared<Fd>(accept_from(listener))] {
+    const Status admitted = *socket ? admit_caller(std::move(*socket)) : ok();
+    if (!admitted.ok())
+      spdlog::warn("turned away a caller on the data port: {}", message_of(admitted));
+    greeters_.release();
+  });
+}
+
+void DataPort::open(TemplateExchange& exchange) {
+  exchange_ = &exchange;
+  starting_.close();
+}
+
+// A local move's destination may come for a base disk. Any other caller must meet the silence of
+// a port that is not served yet, so it is refused only once it has given up.
+Status DataPort::await_opening(const wire::Hello& hello) {
+  if (starting_.closed() || is_local(hello.migration()) ||
+      (hello.stream() == wire::Hello::TEMPLATE && local_ != nullptr && local_->under_way()) ||
+      !starting_.wait(kSilenceLimit - 100ms))
+    return ok();
+  std::this_thread::sleep_for(kSilenceLimit);
+  return error(Code::kUnavailable, "the agent has yet to reach a member");
 }
 
 Status DataPort::admit_caller(Fd socket) {
-  ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), tls_, kSilenceLimit));
-  if (!caller.hello.migration().empty())
-    peers_.note(caller.hello.source(), caller.hello.comparison_address());
-  if (caller.hello.stream() == wire::Hello::TEMPLATE) {
+  std::shared_ptr<Gathering> gathering;
+  const auto admit = [&](const wire::Hello& hello) -> Status {
+    RETURN_IF_ERROR(await_opening(hello));
+    if (hello.stream() == wire::Hello::ARBITER)
+      return local_ != nullptr ? ok() : invalid("this host takes no local moves");
+    if (hello.stream() == wire::Hello::TEMPLATE) return ok();
+    ASSIGN_OR_RETURN(gathering, gathering_for(hello));
+    return ok();
+  };
+  const Duration patience = (starting_.closed() ? 1 : 2) * kSilenceLimit;
+  ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), tls_, patience, admit));
+  if (!gathering) {
     MutexLock lock(mutex_);
     caller.stream->draw_on(allowance_of(caller.hello.source()));
     lock.unlock();
-    if (is_comparison(caller.hello)) return answer_comparison(host_, peers_, caller);
-    return exchange_.serve(std::move(caller));
+    if (caller.hello.stream() == wire::Hello::ARBITER) return local_->serve(caller);
+    TemplateExchange* const exchange = exchange_;
+    return exchange != nullptr ? exchange->serve(std::move(caller)) : local_->serve_base(caller);
   }
-  for (const wire::Hello::Lead& lead : caller.hello.leads()) {
-    if (check_name("host", lead.host()).ok()) peers_.introduce(lead.host(), lead.address());
+  if (!gathering->received.exchange(true)) {
+    const MutexLock lock(receiving_);
+    migrations_.receive(caller.hello, std::shared_ptr<Link>(gathering, &gathering->link));
   }
-  ASSIGN_OR_RETURN(const std::shared_ptr<Link> link, link_for(caller.hello));
-  return caller.join(*link);
+  return caller.join(gathering->link);
 }
 
-Result<std::shared_ptr<Link>> DataPort::link_for(const wire::Hello& hello) {
+Result<std::shared_ptr<DataPort::Gathering>> DataPort::gathering_for(const wire::Hello& hello) {
   constexpr int kMostPerSource = 128;  // Each takes a dozen threads.
   constexpr size_t kMostInAll = 512;
   const MutexLock lock(mutex_);
   std::erase_if(links_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<Link>& known = links_[{hello.source(), hello.migration(), hello.attempt()}];
-  std::shared_ptr<Link> link = known.lock();
-  if (!link) {
+  std::weak_ptr<Gathering>& known = links_[{hello.source(), hello.migration(), hello.attempt()}];
+  std::shared_ptr<Gathering> gathering = known.lock();
+  if (!gathering) {
     const auto same_source = [&](const auto& entry) {
       return std::get<0>(entry.first) == hello.source();
     };
@@ -59,11 +88,9 @@ Result<std::shared_ptr<Link>> DataPort::link_for(const wire::Hello& hello) {
     }
     if (links_.size() > kMostInAll)
       return error(Code::kResourceExhausted, "this host takes {} migrations at most", kMostInAll);
-    known = link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress(),
-                                          allowance_of(hello.source()));
-    migrations_.receive(hello, link);
+    known = gathering = std::make_shared<Gathering>(hello, allowance_of(hello.source()));
   }
-  return link;
+  return gathering;
 }
 
 std::shared_ptr<Allowance> DataPort::allowance_of(const std::string& source) {

@@ -1,48 +1,61 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <semaphore>
 #include <string>
 
-#include "agent/daemon/peers.h"
+#include "agent/daemon/local_moves.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/host/migrations.h"
 #include "base/mutex.h"
+#include "base/notifier.h"
 #include "migration/transport/link.h"
 #include "migration/transport/tls.h"
 
 namespace caravan {
 
 // Answers the sources that connect to this host, and gathers each one's streams into a link.
-// Hosts that fetch a template or compare their VMs come here too.
+// Hosts that fetch a template come here too.
 class DataPort {
  public:
-  DataPort(Host& host, Migrations& migrations, TemplateExchange& exchange, Peers& peers,
-           TlsContext tls)
-      : host_(host),
-        migrations_(migrations),
-        exchange_(exchange),
-        peers_(peers),
-        tls_(std::move(tls)) {}
+  DataPort(Migrations& migrations, TlsContext tls, LocalMoves* local = nullptr)
+      : migrations_(migrations), local_(local), tls_(std::move(tls)) {}
+
+  // Until this, only local moves are answered, and other callers are left to wait.
+  void open(TemplateExchange& exchange);
 
   [[noreturn]] void serve(const Fd& listener);
+  void accept_one(const Fd& listener);  // Of a caller that waits. It is greeted in the background.
 
  private:
+  // A link has its place from before its first stream is welcomed, so a caller learns if there is
+  // none. The migration receives it only afterwards, since that may take long.
+  struct Gathering {
+    Gathering(const wire::Hello& hello, std::shared_ptr<Allowance> allowance)
+        : link(hello.bandwidth_bits_per_s(), hello.compress(), std::move(allowance)) {}
+
+    Link link;
+    std::atomic<bool> received = false;
+  };
+
   Status admit_caller(Fd socket);
-  Result<std::shared_ptr<Link>> link_for(const wire::Hello& hello);
+  Status await_opening(const wire::Hello& hello);
+  Result<std::shared_ptr<Gathering>> gathering_for(const wire::Hello& hello);
   std::shared_ptr<Allowance> allowance_of(const std::string& source) REQUIRES(mutex_);
 
-  Host& host_;
   Migrations& migrations_;
-  TemplateExchange& exchange_;
-  Peers& peers_;
+  LocalMoves* const local_;
+  std::atomic<TemplateExchange*> exchange_ = nullptr;
+  Notifier starting_;
   const TlsContext tls_;
   // Strangers can hold up only this many threads, each for a few seconds.
   std::counting_semaphore<> greeters_{256};
+  Mutex receiving_;  // Two links of one migration must not both begin it.
   Mutex mutex_;
   // By source, id and attempt, so that no host can put a stream into another's migration.
-  std::map<std::tuple<std::string, std::string, uint32_t>, std::weak_ptr<Link>> links_
+  std::map<std::tuple<std::string, std::string, uint32_t>, std::weak_ptr<Gathering>> links_
       GUARDED_BY(mutex_);
   std::map<std::string, std::weak_ptr<Allowance>> allowances_ GUARDED_BY(mutex_);  // By source.
 };

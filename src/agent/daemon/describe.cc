@@ -4,12 +4,34 @@
 
 #include <set>
 
+#include "agent/daemon/real_guests.h"
 #include "agent/host/quarantine.h"
-#include "agent/host/reconciler.h"
-#include "agent/host/trails.h"
+#include "migration/prepared/store.h"
 
 namespace caravan {
 namespace {
+
+void describe_power(const Vm& vm, api::Vm& description) {
+  if (vm.powered_off()) {
+    description.set_state(api::Vm::STOPPED);
+  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFull) {
+    description.set_state(api::Vm::PAUSED);
+    description.set_note("its host's disk is full; it goes on once the state folder has room");
+  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFailed) {
+    description.set_note("its host's disk has lost writes; mend that, and `caravan vm reboot` it");
+  }
+}
+
+void describe_save(const Saved& saved, api::Vm& description) {
+  description.set_state(saved.condition == Saved::Condition::kSound   ? api::Vm::SAVED
+                        : saved.condition == Saved::Condition::kSpent ? api::Vm::UNKNOWN
+                                                                      : api::Vm::LOST);
+  description.set_note(saved.note);
+  description.set_address(saved.address.to_string());
+  description.set_steps(saved.steps);
+  description.clear_pid();
+  description.set_has_save(true);
+}
 
 api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) REQUIRES(host_lock) {
   api::Vm description;
@@ -19,15 +41,23 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   description.set_address(vm.output().address().to_string());
   description.set_pid(vm.pid());
   description.set_steps(vm.execution().steps());
-  description.set_pages(vm.memory().pages());
+  description.set_pages(vm.memory().ram_pages());
+  description.set_template_(vm.provenance().template_name.str());
   description.set_waiting_for_memory(vm.waiting_for_memory());
   if (!vm.alive() && vm.awaits_process) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note("its memory is whole, and it waits for a process; see its agent's log");
   }
+  if (vm.disk() != nullptr) describe_power(vm, description);
+  if (vm.saved) describe_save(*vm.saved, description);
   if (is_quarantined(vm)) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.describe_activity());
+  }
+  if (const std::string round = vm.metadata().migration.str();
+      is_local(round) && awaits_outcome(vm) && vm.observer == nullptr && !is_quarantined(vm)) {
+    description.set_state(api::Vm::UNKNOWN);
+    description.set_note("it waits for the destination of migration " + migration_of(round));
   }
   if (vm.observer != nullptr) {
     description.set_state(api::Vm::MIGRATING);
@@ -37,6 +67,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
       if ((*outbound)->dry_run()) description.clear_migration();  // No command could find it.
     }
   }
+  if (const auto own = vm.instance().own_address()) description.set_address(own->to_string());
   return description;
 }
 
@@ -49,10 +80,6 @@ api::VmList::Copy describe_copy(const Vm& vm) REQUIRES(host_lock) {
   copy.set_epoch(raw(metadata.epoch) - (copy.arrived() ? 1 : 0));
   copy.set_migration(metadata.migration.str());
   copy.set_alive(vm.whole());
-  // An agent of 411e67d notes no route, and a copy that it has lent may be in its first epoch.
-  copy.set_never_moved(!may_have_rival(vm) && copy.migration().empty());
-  copy.set_without_leave(metadata.standing == Standing::kLent && !copy.migration().empty() &&
-                         vm.provenance().without_leave_in.str() == copy.migration());
   return copy;
 }
 
@@ -69,16 +96,22 @@ api::Host describe_host(const Host& host) {
   const FrameStore& store = host.store();
   description.set_name(host.name());
   description.mutable_labels()->insert(host.labels.begin(), host.labels.end());
-  description.set_memory_cap_bytes(store.capacity() * kPageBytes);
+  description.set_memory_cap_bytes(store.cap() * kPageBytes);
   {
     const FramesLocked frames(store);  // So that they add up.
     description.set_frames_used(store.used());
     description.set_frames_reserved(store.reserved());
     description.set_frames_peak(store.peak());
+    for (const auto& [source, copy] : host.prepared) {
+      if (copy->frames() > 0) (*description.mutable_prepared_frames())[source] = copy->frames();
+    }
   }
   description.set_store_path(
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
+  description.set_vms_real(list_real_guests(host.hypervisor).guests_size());
+  description.set_vms_lost(host.vms_lost);
+  for (const std::string& warning : host.save_warnings) description.add_save_warnings(warning);
   const auto count = [&](Standing standing) REQUIRES(host_lock) {
     return host.hypervisor
         .select([&](const Vm& vm) REQUIRES(host_lock) {
@@ -91,6 +124,13 @@ api::Host describe_host(const Host& host) {
   description.set_vms(host.hypervisor.vms().size() - description.vms_arriving());
   for (const auto& vm : host.hypervisor.select(is_quarantined))
     description.add_vms_set_aside(vm->name());
+  for (const auto& [name, vm] : host.hypervisor.vms()) {
+    description.set_vm_pages(description.vm_pages() + vm->memory().memory_pages());
+    if (vm->saved && vm->saved->condition == Saved::Condition::kSound)
+      description.set_vms_saved(description.vms_saved() + 1);
+    if (!vm->saved && vm->activity == Activity::kSaving)
+      description.set_vms_saving(description.vms_saving() + 1);
+  }
   description.set_pid(::getpid());
   return description;
 }
@@ -103,7 +143,7 @@ api::Host describe_host(const Host& host, const Templates& templates) {
 
 api::VmList describe_vms(const Host& host, const Migrations& migrations, const api::Names& names) {
   api::VmList list;
-  Locked locked(host.lock);
+  const Locked locked(host.lock);
   const auto add = [&](const std::string& name) REQUIRES(host_lock) {
     if (const auto vm = host.owned(name); vm.ok())
       *list.add_vms() = describe(host, migrations, **vm);
@@ -118,7 +158,7 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
       api::Vm& unborn = *list.add_vms();
       unborn.set_name(name);
       unborn.set_host(host.name());
-      unborn.set_pages(vm->memory().pages());
+      unborn.set_pages(vm->memory().ram_pages());
       unborn.set_state(api::Vm::UNKNOWN);
       unborn.set_note("it is being created");
     }
@@ -128,12 +168,28 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
   }
   if (names.names_size() == 1 && list.vms_size() == 1)
     *list.mutable_copy() = describe_copy(*host.hypervisor.find(names.names(0)));
-  locked.unlock();
-  // These come last, since a VM that has left has been noted before.
-  if (names.names_size() == 1 && host.trails != nullptr) {
-    for (const auto& lead : host.trails->leads(names.names(0))) *list.add_leads() = lead;
-  }
   return list;
+}
+
+void add_departed(const Host& host, const api::Names& names, api::VmList& list) {
+  if (host.arbiters == nullptr) return;
+  std::map<std::string, std::string> destinations;
+  for (const calls::Deed& deed : host.arbiters->deeds()) {
+    for (const records::Vm& vm : deed.vms()) {
+      if (deed.source() == host.name()) destinations[vm.name()] = deed.destination();
+    }
+  }
+  for (const api::Vm& vm : list.vms()) destinations.erase(vm.name());
+  for (const std::string& name : names.names()) {
+    const auto departed = destinations.extract(name);
+    if (!departed) continue;
+    api::Vm& vm = *list.add_vms();
+    vm.set_name(name);
+    vm.set_host(host.name());
+    vm.set_state(api::Vm::UNKNOWN);
+    vm.set_note(fmt::format("a local drain has sent it to {}, which etcd has yet to record",
+                            departed.mapped()));
+  }
 }
 
 }  // namespace caravan

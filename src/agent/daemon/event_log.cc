@@ -1,18 +1,20 @@
 #include "agent/daemon/event_log.h"
 
 #include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
 
 #include "agent/host/arrived.h"
 #include "base/json/json.h"
 #include "base/units.h"
 #include "registry/account.h"
+#include "registry/backoff.h"
+#include "registry/entries.h"
 
 namespace caravan {
 namespace {
 
 constexpr size_t kMostKept = 1000;
 constexpr Duration kFlushPatience = 200ms;
-constexpr Duration kRetryInterval = 1s;
 constexpr Duration kSweepInterval = 1h;
 
 // A commit has no reason, but it has not succeeded if the destination does not run its VMs.
@@ -35,8 +37,8 @@ std::string trouble_of(const api::Migration& status) {
 
 }  // namespace
 
-EventLog::EventLog(Store& store, std::string host)
-    : store_(store), host_(std::move(host)), courier_([this] { deliver(); }) {}
+EventLog::EventLog(HostRegistry& registry, std::string host)
+    : registry_(registry), host_(std::move(host)), courier_([this] { deliver(); }) {}
 
 EventLog::~EventLog() {
   const MutexLock lock(mutex_);
@@ -56,6 +58,12 @@ void EventLog::note(Deed deed, const std::string& who) {
 
 // The source has the full account. But one that has died tells nobody of an abort.
 void EventLog::note_ending(const api::Migration& status) {
+  if (status.prepares()) {
+    return note({.action = "prepared-copy-ended",
+                 .what = status.reason(),
+                 .migration = status.id(),
+                 .hosts = {status.destination()}});
+  }
   const bool is_source = status.source() == host_;
   if (!is_source && status.state() == api::Migration::COMMITTED) return;
   const int moved = with_only_arrived(status).committed_vms_size();
@@ -75,10 +83,11 @@ void EventLog::note_ending(const api::Migration& status) {
 
 bool EventLog::is_news(const api::Migration& status, int moved) {
   const MutexLock lock(mutex_);
-  if (status.quarantined_vms().empty() && !moved_as_told_.contains(status.id())) return true;
-  const auto [told, first] = moved_as_told_.try_emplace(status.id(), moved);
-  if (!first && moved <= told->second) return false;
-  told->second = moved;
+  if (status.quarantined_vms().empty() && !as_told_.contains(status.id())) return true;
+  const std::pair news(is_final(status), moved);
+  const auto [told, first] = as_told_.try_emplace(status.id(), news);
+  if (!first && news <= told->second) return false;
+  told->second = news;
   return true;
 }
 
@@ -95,6 +104,7 @@ std::vector<api::Event> EventLog::latest() const {
 void EventLog::deliver() {
   ::pthread_setname_np(::pthread_self(), "events");
   Instant next_sweep{};
+  Backoff pauses(1s, 4s);
   MutexLock lock(mutex_);
   while (true) {
     changed_.wait(lock, [&]() REQUIRES(mutex_) { return ending_ || delivered_ < noted_; });
@@ -106,18 +116,23 @@ void EventLog::deliver() {
     const uint64_t reached = noted_ - waiting + batch.size();
 
     lock.unlock();
-    const Status recorded = record_events(store_, batch);
+    Status recorded = registry_.record_events(batch);
+    if (!recorded.ok() && !absl::IsUnavailable(recorded))  // It would hold up all the others.
+      spdlog::warn("{} events are lost: {}", batch.size(),
+                   message_of(std::exchange(recorded, ok())));
     // Whoever adds to the record also clears it out.
-    if (recorded.ok() && Clock::now() >= next_sweep &&
-        expire_events(store_, host_, kEventsKeptFor).ok()) {
+    if (recorded.ok() && Clock::now() >= next_sweep && registry_.expire_events().ok()) {
       next_sweep = Clock::now() + kSweepInterval;
     }
     lock.lock();
 
-    if (recorded.ok()) delivered_ = reached;
+    if (recorded.ok()) {
+      delivered_ = reached;
+      pauses.reset();
+    }
     changed_.notify_all();
     if (!recorded.ok())
-      changed_.wait_for(lock, kRetryInterval, [&]() REQUIRES(mutex_) { return ending_; });
+      changed_.wait_for(lock, pauses.next(), [&]() REQUIRES(mutex_) { return ending_; });
   }
 }
 

@@ -8,7 +8,8 @@
 #include <vector>
 
 #include "base/mutex.h"
-#include "registry/events.h"
+#include "registry/deed.h"
+#include "registry/host_registry.h"
 
 namespace caravan {
 
@@ -16,7 +17,7 @@ namespace caravan {
 // latest for as long as etcd is away, so that nothing waits or fails for their sake. Thread-safe.
 class EventLog {
  public:
-  EventLog(Store& store, std::string host);
+  EventLog(HostRegistry& registry, std::string host);
   ~EventLog();
 
   // This host comes first among the deed's. With no `who`, the agent did it by itself.
@@ -33,12 +34,13 @@ class EventLog {
   bool is_news(const api::Migration& status, int moved);
   void deliver();
 
-  Store& store_;
+  HostRegistry& registry_;
   const std::string host_;
   mutable Mutex mutex_;
   std::condition_variable changed_;
   std::deque<api::Event> events_ GUARDED_BY(mutex_);
-  std::map<std::string, int> moved_as_told_ GUARDED_BY(mutex_);  // Only of those with a quarantine.
+  // Whether it was over, and how many VMs had moved. Only of those with a quarantine.
+  std::map<std::string, std::pair<bool, int>> as_told_ GUARDED_BY(mutex_);
   uint64_t noted_ GUARDED_BY(mutex_) = 0;
   uint64_t delivered_ GUARDED_BY(mutex_) = 0;
   bool ending_ GUARDED_BY(mutex_) = false;

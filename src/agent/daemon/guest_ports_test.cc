@@ -1,6 +1,6 @@
 // GuestPorts with the registry as its ledger, as the agent has it.
 
-#include "hypervisor/simulated/guest_ports.h"
+#include "hypervisor/process/guest_ports.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/testing.h"
+#include "registry/host_calls.h"
 #include "registry/memory_store.h"
 #include "registry/registry_testing.h"
 
@@ -24,10 +25,11 @@ class GuestPortsTest : public testing::Test {
   GuestPorts& agent(const std::string& name, Duration cooldown = 1h, PortRange range = kRange) {
     agents_.erase(name);
     GuestPorts& ports = agents_.try_emplace(name, host_, range, cooldown).first->second;
-    const Incarnation self = must(registry_.register_host(host_at(name, "192.0.2.1:7400")));
+    const auto self = std::make_shared<HostRegistry>(name, calls_.channel());
+    must(self->register_host(host_at(name, host_.with_port(7400).to_string())));
     ports.open([this, self, cooldown](const PortBlocks::Choice& choose) {
       if (etcd_is_away_) return error(Code::kUnavailable, "etcd does not answer");
-      return registry_.hold_ports(self, host_.ip(), cooldown, choose);
+      return self->hold_ports(host_.ip(), cooldown, choose);
     });
     return ports;
   }
@@ -45,7 +47,7 @@ class GuestPortsTest : public testing::Test {
   const Endpoint host_ = Endpoint::unpack((uint64_t{0x7f400000} + ::getpid()) << 16);
   std::shared_ptr<UnrulyStore> store_ =
       std::make_shared<UnrulyStore>(std::make_shared<MemoryStore>());
-  Registry registry_{store_};
+  HostCalls calls_{store_};
   bool etcd_is_away_ = false;
   std::map<std::string, GuestPorts> agents_;
   std::map<uint16_t, uint64_t> owners_;
@@ -55,6 +57,13 @@ TEST_F(GuestPortsTest, RunsOutRatherThanReuseAPortInCooldown) {
   GuestPorts& ports = agent("a");
   for (int vm = 0; vm < kUsable; ++vm) ASSERT_TRUE(visit(ports, vm));
   EXPECT_FALSE(visit(ports, kUsable));
+}
+
+TEST_F(GuestPortsTest, OneWriteReservesThePortsOfAWholeGroup) {
+  GuestPorts& ports = agent("a", 1h, kWideRange);
+  must(ports.listen(VmId{0}, /*copies=*/1000));
+  etcd_is_away_ = true;
+  for (int vm = 1; vm < 1000; ++vm) ASSERT_TRUE(visit(ports, vm));
 }
 
 TEST_F(GuestPortsTest, AGroupCanBeRetriedWithoutEnd) {
@@ -117,6 +126,7 @@ TEST_F(GuestPortsTest, NoPortIsGivenOutUnlessItsReservationIsKnownToStand) {
   store_->repeats = true;
   for (int vm = 0; vm < kUsable; ++vm) ASSERT_TRUE(visit(ports, vm));
   store_->deliver();
+  store_->repeats = false;  // A registration that always lands twice is always sent again.
   EXPECT_FALSE(visit(agent("a"), kUsable));
 }
 

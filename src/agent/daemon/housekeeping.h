@@ -4,15 +4,27 @@
 
 #include "agent/daemon/event_log.h"
 #include "agent/host/migrations.h"
+#include "agent/host/sync_loop.h"
 #include "agent/host/templates.h"
-#include "hypervisor/simulated/guest_ports.h"
+#include "hypervisor/process/guest_ports.h"
 
 namespace caravan {
 
-// Publishes the host's figures when they change, so that nobody has to ask a thousand agents, keeps
+// Publishes the VMs that are at rest, so that a listing of a large fleet need not ask this agent.
+class RosterKeeper {
+ public:
+  void update(Host& host, const Migrations& migrations);
+
+ private:
+  std::optional<std::string> published_;
+  Instant published_at_{};
+};
+
+// Hastens the heartbeat when the host's figures have news, keeps
 // ports reserved for new VMs, notes the ends of migrations that wait for an operator, and lets the
 // records of migrations expire once they are older than `history`.
-[[noreturn]] void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
-                             GuestPorts& ports, EventLog& events, Duration history);
+[[noreturn]] void keep_house(
+    Host& host, const Templates& templates, const Migrations& migrations, GuestPorts& ports,
+    EventLog& events, SyncLoop& loop, Duration history, const std::function<void()>& also = [] {});
 
 }  // namespace caravan

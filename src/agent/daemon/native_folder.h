@@ -6,6 +6,11 @@
 
 namespace caravan {
 
+// One that is not there has none.
+Result<std::vector<std::string>> files_in(const std::filesystem::path& folder);
+Status sync_folder(const std::filesystem::path& path);
+Status make_durable_folder(const std::filesystem::path& path);
+
 // A folder of the file system. It is made when the first file is written, so an agent can start
 // where it cannot write.
 class NativeFolder final : public Folder {
@@ -15,7 +20,7 @@ class NativeFolder final : public Folder {
 
   Result<std::vector<std::string>> list() override;
   Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) override;
-  Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;
+  std::unique_ptr<Draft> draft() override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& file) override;
 

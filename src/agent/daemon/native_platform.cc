@@ -1,33 +1,19 @@
 #include "agent/daemon/native_platform.h"
 
-#include <system_error>
 #include <thread>
 
-#include "base/notifier.h"
+#include "agent/daemon/disk_stream.h"
 #include "base/random.h"
+#include "base/resources.h"
 #include "base/threads.h"
 #include "migration/protocol/timing.h"
 
 namespace caravan {
-namespace {
-
-class NativeWakeup final : public Platform::Wakeup {
- public:
-  void signal() override { event_.signal(); }
-  void close() override { event_.close(); }
-  bool wait(Duration timeout) override { return event_.wait(timeout); }
-
- private:
-  Notifier event_;
-};
-
-}  // namespace
-
 // The lock is held for less time than it takes to wake a thread. If waiters slept at once, each
 // would hold up the next by that long, and the lock would pass only some 20,000 times a second.
 void NativeLock::acquire(bool background) {
   // With few processors, spinning would only keep the holder from running.
-  static const Duration kSpin = std::thread::hardware_concurrency() >= 8 ? 300us : 5us;
+  static const Duration kSpin = usable_processors() >= 8 ? 300us : 5us;
   const auto try_lock = [&] {
     return !held_ && !(background && urgent_waiters_ > 0) && mutex_.try_lock();
   };
@@ -69,12 +55,15 @@ void NativeLock::unlocked(absl::FunctionRef<void()> work) {
 }
 
 // A mutex is not fair: unlocking and locking again would beat any thread that has to wake first.
+// So it waits for one, but keeps its processor, which a busy host would not give back for long.
 void NativeLock::yield() {
   constexpr Duration kFairTurn = 50us;
+  constexpr Duration kTimeToWake = 200us;
   if ((waiters_ == 0 && wakes_.empty()) || Clock::now() - held_since_ < kFairTurn) return;
   const uint64_t turn = turns_;
   unlocked([&] {
-    while (waiters_ > 0 && turns_ == turn) std::this_thread::yield();
+    const Instant give_up = Clock::now() + kTimeToWake;
+    while (waiters_ > 0 && turns_ == turn && Clock::now() < give_up) continue;
   });
 }
 
@@ -95,36 +84,19 @@ std::unique_ptr<Platform::Wakeup> NativePlatform::make_wakeup() {
 
 void NativePlatform::sleep(Duration duration) { std::this_thread::sleep_for(duration); }
 
-unsigned NativePlatform::processors() const { return std::thread::hardware_concurrency(); }
+unsigned NativePlatform::processors() const { return usable_processors(); }
 
 uint64_t NativePlatform::fresh_seed() { return caravan::fresh_seed(); }
 
 Result<std::shared_ptr<Carrier>> NativePlatform::dial(const Peer& peer, const wire::Hello& hello,
                                                       size_t bulk_streams) {
-  wire::Hello full = hello;
-  full.set_comparison_address(peers_.own_address());
-  for (wire::Hello::Lead& lead : *full.mutable_leads())
-    lead.set_address(peers_.address_of(lead.host()));
-  // The destination learns of the rest when it asks.
-  constexpr size_t kRoomForStream = 32;
-  while (!full.leads().empty() && full.ByteSizeLong() + kRoomForStream > Stream::kMaxGreetingBytes)
-    full.mutable_leads()->RemoveLast();
-  const auto dial_at = [&](Endpoint address) -> Result<std::shared_ptr<Carrier>> {
-    const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
-    RETURN_IF_ERROR(
-        caravan::dial(*link, {peer.host, address}, full, bulk_streams, tls_, kSilenceLimit));
-    return link;
-  };
-  Result<std::shared_ptr<Carrier>> link = dial_at(peer.address);
-  const bool refused =
-      message_of(link.status()).ends_with(std::generic_category().message(ECONNREFUSED));
-  if (!refused || hello.attempt() == 0 || hello.first_link()) return link;
-  // A new agent has another port, which only etcd names. But it calls its peers as it starts, and
-  // tells them the port on which it compares VMs.
-  const Result<Endpoint> other = Endpoint::parse(peers_.address_of(peer.host));
-  if (!other.ok()) return link;
-  Result<std::shared_ptr<Carrier>> second = dial_at(*other);
-  return second.ok() ? second : link;
+  const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
+  RETURN_IF_ERROR(caravan::dial(*link, peer, hello, bulk_streams, tls_, kSilenceLimit));
+  return link;
+}
+
+Result<BaseStream> NativePlatform::fetch_base(const Peer& peer, const BaseOrder& order) {
+  return caravan::fetch_base(peer, order, tls_);
 }
 
 }  // namespace caravan

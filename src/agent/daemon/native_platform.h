@@ -7,12 +7,22 @@
 #include <mutex>
 #include <vector>
 
-#include "agent/daemon/peers.h"
 #include "agent/host/platform.h"
+#include "base/notifier.h"
 #include "hypervisor/host_lock.h"
 #include "migration/transport/tls.h"
 
 namespace caravan {
+
+class NativeWakeup final : public Platform::Wakeup {
+ public:
+  void signal() override { event_.signal(); }
+  void close() override { event_.close(); }
+  bool wait(Duration timeout) override { return event_.wait(timeout); }
+
+ private:
+  Notifier event_;
+};
 
 class NativeLock final : public HostLock {
  public:
@@ -43,8 +53,7 @@ class NativeLock final : public HostLock {
 
 class NativePlatform final : public Platform {
  public:
-  // The peers must outlive it.
-  NativePlatform(TlsContext tls, const Peers& peers) : tls_(std::move(tls)), peers_(peers) {}
+  explicit NativePlatform(TlsContext tls) : tls_(std::move(tls)) {}
 
   void spawn(const char* name, std::function<void()> body) override;
   std::unique_ptr<Wakeup> make_wakeup() override;
@@ -53,10 +62,10 @@ class NativePlatform final : public Platform {
   uint64_t fresh_seed() override;
   Result<std::shared_ptr<Carrier>> dial(const Peer& peer, const wire::Hello& hello,
                                         size_t bulk_streams) override;
+  Result<BaseStream> fetch_base(const Peer& peer, const BaseOrder& order) override;
 
  private:
   const TlsContext tls_;
-  const Peers& peers_;
 };
 
 }  // namespace caravan

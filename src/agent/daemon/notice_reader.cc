@@ -21,34 +21,29 @@ Status keep(const std::filesystem::path& file, const std::string& pem) {
 
 }  // namespace
 
-NoticeReader::NoticeReader(const AgentOptions& options, Registry& registry, EventLog& events)
-    : options_(options), registry_(registry), events_(events) {
-  if (const Security& keyring = options.security) {
-    for (const auto& copy : copies_of_renewal()) keyring->offer_certificate(text_of(copy));
-    keyring->offer_revocations(text_of(copy_with(".crl")));
-    serial_ = keyring->certificates().front().serial;
-    check_certificates();
-  }
+NoticeReader::NoticeReader(const AgentOptions& options, EventLog& events)
+    : options_(options), events_(events) {
+  const Security& keyring = options.security;
+  if (!keyring) return;
+  for (const auto& copy : copies_of_renewal()) keyring->offer_certificate(text_of(copy));
+  keyring->offer_revocations(text_of(copy_with(".crl")));
+  serial_ = keyring->certificates().front().serial;
+  check_certificates();
   reader_ = std::jthread([this] {
     ::pthread_setname_np(::pthread_self(), "notices");
-    while (ending_.wait(Keyring::kLookInterval)) look().IgnoreError();
+    while (wakeup_.wait(Keyring::kLookInterval)) {
+      keep_revocations();
+      check_certificates();
+    }
   });
 }
 
-Status NoticeReader::look() {
-  const MutexLock lock(mutex_);
+void NoticeReader::hear(const calls::Notices& notices) {
+  cordoned_ = notices.cordoned();
   const Security& keyring = options_.security;
-  if (keyring)
-    check_certificates();  // First, since etcd may refuse the certificate that is in use.
-  ASSIGN_OR_RETURN(const Notices notices, registry_.notices_for(options_.name));
-  cordoned_ = notices.cordoned;
-  if (!keyring) return ok();
-
-  keyring->offer_certificate(notices.renewal);
-  keyring->offer_revocations(notices.revocations);
-  keep_revocations();
-  check_certificates();
-  return ok();
+  if (!keyring) return;
+  const bool renewed = keyring->offer_certificate(notices.renewal());
+  if (keyring->offer_revocations(notices.revocations()) || renewed) wakeup_.signal();
 }
 
 Status NoticeReader::take_revocations(const std::string& pem) {

@@ -5,23 +5,41 @@
 
 #include <thread>
 
-#include "agent/daemon/data_port.h"
-#include "agent/daemon/rivals.h"
+#include "agent/daemon/roles.h"
+#include "agent/host/vm_disks.h"
 
 namespace caravan {
+namespace {
+
+// Another program may have the usual port. The host's VMs need their agent all the same, and the
+// other hosts look its port up in the registry.
+Result<Fd> listen_for_migrations(const AgentOptions& options) {
+  const Endpoint given = options.migration_listen.value_or(options.listen.with_port(0));
+  if (given.port() != 0 || options.listen.port() == 0) return listen_on(given);
+  const int usual = options.listen.port() + Ports::kMigrationPortOffset;
+  if (usual <= UINT16_MAX) {
+    if (Result<Fd> listener = listen_on(given.with_port(usual)); listener.ok()) return listener;
+  }
+  ASSIGN_OR_RETURN(Fd other, listen_on(given));
+  spdlog::warn("port {} is not free, so migrations use {} for now; fix one with --migration-listen",
+               usual, Endpoint::of_socket(other).to_string());
+  return other;
+}
+
+}  // namespace
 
 Status Ports::listen() {
   RETURN_IF_ERROR(listen_for_api());
   if (options_.http) RETURN_IF_ERROR(listen_for_http(*options_.http));
-  ASSIGN_OR_RETURN(comparison_listener_, peers_.listen(options_.listen));
-  ASSIGN_OR_RETURN(data_listener_, listen_on(options_.listen.with_port(0)));
+  ASSIGN_OR_RETURN(data_listener_, listen_for_migrations(options_));
   return ok();
 }
 
 Status Ports::listen_for_api() {
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  const ApiServer::Local local{local_, fmt::format("/{}/", api::Local::service_full_name())};
   ASSIGN_OR_RETURN(api_, ApiServer::start(options_.listen, options_.security, service_,
-                                          Service::calls_for_viewers()));
+                                          calls_by_role(), &local));
   return ok();
 }
 
@@ -33,16 +51,27 @@ Status Ports::listen_for_http(Endpoint address) {
   return ok();
 }
 
+void Ports::open_locally(Host& host, Migrations& migrations, Saves& saves, LocalMoves& moves) {
+  local_.open(host, migrations, saves, moves, api_address());
+  data_port_.emplace(migrations, tls_, &moves);
+  std::thread([this, &host, &moves] {
+    // Disks that a local move brings or takes away must not wait for a member either.
+    if (starting_.wait(1s)) {
+      host.platform.spawn("disks", [this, &host, &moves] {
+        while (starting_.wait(500ms)) {
+          if (moves.any()) host.disks->tend();
+        }
+      });
+    }
+    data_port_->serve(data_listener_);
+  }).detach();
+}
+
 void Ports::open(Host& host, Templates& templates, Migrations& migrations,
                  Cached<api::Census>& census) {
   TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
-  peers_.save();
-  const auto data_port = std::make_shared<DataPort>(host, migrations, exchange, peers_, tls_);
-  for (const Fd* const listener : {&data_listener_, &comparison_listener_})
-    std::thread([data_port, listener] { data_port->serve(*listener); }).detach();
-  std::thread([this, &host, &migrations] {
-    compare_with_peers(host, migrations, peers_, tls_);
-  }).detach();
+  data_port_->open(exchange);
+  starting_.close();
   monitor_.open(host, migrations, census);
   service_.open(host, templates, exchange, migrations, census);
 }

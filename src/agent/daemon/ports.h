@@ -3,39 +3,45 @@
 #include <memory>
 
 #include "agent/daemon/agent.h"
+#include "agent/daemon/data_port.h"
+#include "agent/daemon/local_service.h"
 #include "agent/daemon/monitor.h"
-#include "agent/daemon/peers.h"
 #include "agent/daemon/service.h"
 #include "migration/transport/tls.h"
 #include "security/api_server.h"
 
 namespace caravan {
 
-// Where an agent listens: for the API, for other agents' data and their comparisons, and for HTTP
+// Where an agent listens: for the API, for other agents' data, and for HTTP
 // if that was asked for.
 //
 // They are bound before anything else, so that a port in use is found out while it is still safe to
 // return. Until `open`, callers are told that the agent is starting, or are left to wait.
 class Ports {
  public:
+  // From the API's port to that for migrations. It is this large so that the agents of one machine
+  // can have neighbouring ports.
+  static constexpr int kMigrationPortOffset = 1500;
+
   // All must outlive it.
   Ports(const AgentOptions& options, const TlsContext& tls, EventLog& events, NoticeReader& notices,
-        Uptime& uptime)
+        Uptime& uptime, MemoFile& memo)
       : options_(options),
         tls_(tls),
-        peers_(options.name, options.state_dir / (options.name + ".peers")),
-        service_(options, events, notices, uptime),
+        service_(options, events, notices, uptime, memo),
+        local_(options.security, events),
         monitor_(events, notices) {}
 
   Status listen();
   // From here on, it and these must last as long as the process.
+  void open_locally(Host& host, Migrations& migrations, Saves& saves, LocalMoves& moves);
   void open(Host& host, Templates& templates, Migrations& migrations, Cached<api::Census>& census);
 
   Endpoint api_address() const { return api_->address(); }
   Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
   const TlsContext& tls() const { return tls_; }
-  const Peers& peers() const { return peers_; }
   Monitor& monitor() { return monitor_; }
+  LocalService& local() { return local_; }
 
  private:
   Status listen_for_api();
@@ -43,12 +49,13 @@ class Ports {
 
   const AgentOptions& options_;
   const TlsContext& tls_;
-  Peers peers_;
   std::optional<TemplateExchange> exchange_;
   Service service_;
+  LocalService local_;
   std::unique_ptr<ApiServer> api_;
   Fd data_listener_;
-  Fd comparison_listener_;
+  std::optional<DataPort> data_port_;
+  Notifier starting_;
   Monitor monitor_;
   std::unique_ptr<HttpServer> http_;
 };

@@ -5,14 +5,19 @@
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
+#include "agent/daemon/disk_stream.h"
+#include "agent/daemon/real_guests.h"
+#include "agent/daemon/roles.h"
+#include "agent/host/console.h"
+#include "agent/host/dump.h"
+#include "agent/host/power.h"
 #include "agent/host/quarantine.h"
-#include "agent/host/trails.h"
+#include "agent/host/reconciler.h"
+#include "agent/host/vm_disks.h"
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
 #include "base/units.h"
 #include "hypervisor/recount.h"
-#include "hypervisor/simulated/scenario/layout.h"
-#include "hypervisor/simulated/scenario/workload_spec.h"
 #include "security/api_server.h"
 #include "security/grpc_security.h"
 
@@ -32,20 +37,6 @@ api::Names names_in(const api::VmOrder& order) {
 std::string summary(const api::StartMigrationRequest& request, const api::Migration& started) {
   return fmt::format("{} VMs to {}{}", started.vms_size(), request.destination(),
                      request.options().dry_run() ? ", as a dry run" : "");
-}
-
-// A guest that cannot boot only exits, and its caller would not hear why.
-Status check_bootable(const api::CreateVmsRequest& request, const Templates& templates) {
-  for (const auto& guest : request.guests())
-    RETURN_IF_ERROR(parse_boot_string(guest.boot()).status());
-  const api::TemplateList list = templates.list();
-  for (const api::Template& each : list.templates()) {
-    if (each.name() == request.template_name() && each.pages() < kMinGuestPages) {
-      return invalid("a VM needs at least {} pages, and template {} has {}", kMinGuestPages,
-                     each.name(), each.pages());
-    }
-  }
-  return ok();
 }
 
 // A VM that is being made holds its name here, which would keep out the VM that really has it.
@@ -96,15 +87,6 @@ Status after_dry_runs(Host& host, const Migrations& migrations,
 
 }  // namespace
 
-std::set<std::string> Service::calls_for_viewers() {
-  std::set<std::string> calls = {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"};
-  for (const char* const name :
-       {"GetHost", "GetCensus", "CheckHost", "ListVms", "GetPageMap", "Survey", "WatchMigration"}) {
-    calls.insert(fmt::format("/{}/{}", api::Agent::service_full_name(), name));
-  }
-  return calls;
-}
-
 void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
                    Migrations& migrations, Cached<api::Census>& census) {
   host_ = &host;
@@ -112,7 +94,6 @@ void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
   exchange_ = &exchange;
   migrations_ = &migrations;
   census_ = &census;
-  hooks_.open();
   open_ = true;
 }
 
@@ -206,10 +187,16 @@ grpc::Status Service::CreateTemplate(Context* context,
                                      grpc::ServerReader<api::TemplatePiece>* reader,
                                      api::Template* reply) {
   std::string name;
-  const grpc::Status outcome = serve(context, reply, [&] {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Template> {
+    const auto read = [&](api::TemplatePiece& piece) { return reader->Read(&piece); };
+    std::optional<api::TemplatePiece> first;
+    if (!read(first.emplace())) return invalid("a template needs a header");
+    name = first->header().name();
+    ASSIGN_OR_RETURN(const disk::Bases::Hold disk,
+                     take_uploaded_disk(host_->disks->bases(), first->header(), read));
     return templates_->create([&](api::TemplatePiece& piece) {
-      if (!reader->Read(&piece)) return false;
-      if (name.empty()) name = piece.header().name();
+      if (!first) return read(piece);
+      piece = *std::exchange(first, {});
       return true;
     });
   });
@@ -237,8 +224,8 @@ grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplate
                                      api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
     return request->only_if_unused()
-               ? templates_->remove_if_unused(request->name(), request->force())
-               : templates_->remove(request->name(), request->force());
+               ? templates_->remove_if_unused(request->name(), request->force(), request->digest())
+               : templates_->remove(request->name(), request->force(), request->digest());
   });
   return record(context, {"delete-template", "template " + request->name()}, outcome);
 }
@@ -257,12 +244,11 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(check_names_free(*host_, names));
     std::vector<records::Vm> made;
+    const auto called_off = [&] { return context->IsCancelled(); };
     const auto create = [&]() -> Status {
-      RETURN_IF_ERROR(check_bootable(*request, *templates_));
-      ASSIGN_OR_RETURN(made, create_vms(*host_, *request));
+      ASSIGN_OR_RETURN(made, create_vms(*host_, *request, called_off));
       return ok();
     };
-    const auto called_off = [&] { return context->IsCancelled(); };
     const std::string& origin = request->template_name();
     const auto fetch_and_create = [&] {
       return exchange_->with_template(origin, called_off, create);
@@ -288,15 +274,9 @@ grpc::Status Service::CreateVmsInPieces(Context* context,
 grpc::Status Service::ListVms(Context* context, const api::Names* request, api::VmList* reply) {
   return serve(context, reply, [&] {
     api::VmList list = describe_vms(*host_, *migrations_, *request);
-    if (list.vms_size() >= request->names_size()) return list;
-    losses_.report(*host_);
-    std::set<std::string> lacking(request->names().begin(), request->names().end());
-    for (const api::Vm& vm : list.vms()) lacking.erase(vm.name());
-    for (const std::string& name : lacking) {
-      for (const auto& left : host_->trails->departures(name)) *list.add_departures() = left;
-      for (const uint64_t uid : host_->trails->deleted(name)) list.add_deleted(uid);
-      for (const uint64_t uid : host_->trails->remembered(name)) list.add_remembered(uid);
-    }
+    // So that a VM which is called lost stays so if this host goes away.
+    if (list.vms_size() < request->names_size()) host_->reconciler->flush();
+    add_departed(*host_, *request, list);
     return list;
   });
 }
@@ -329,6 +309,12 @@ grpc::Status Service::ResumeVms(Context* context, const api::VmOrder* request, a
   return record(context, {"resume", listed(request->names())}, outcome);
 }
 
+grpc::Status Service::SwitchPower(Context* context, const api::PowerOrder* request, api::Empty*) {
+  const char* const action = !request->on() ? "stop" : request->off() ? "reboot" : "start";
+  return record(context, {action, listed(request->names())},
+                serve(context, [&] { return switch_power(*host_, *request); }));
+}
+
 grpc::Status Service::UndoOrder(Context* context, const api::VmOrder* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
     return after_dry_runs(*host_, *migrations_, [&] { return pauses_.undo(*host_, *request); });
@@ -346,7 +332,7 @@ grpc::Status Service::DeleteVms(Context* context, const api::VmOrder* request, a
   const grpc::Status outcome = serve(context, [&] {
     RETURN_IF_ERROR(
         after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); }));
-    host_->trails->flush();
+    host_->disks->tend();
     return ok();
   });
   return record(context, {"delete", listed(request->names())}, outcome);
@@ -379,6 +365,43 @@ grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
   });
 }
 
+grpc::Status Service::OpenConsole(
+    Context* context, grpc::ServerReaderWriter<api::ConsoleReply, api::ConsoleRequest>* stream) {
+  api::ConsoleRequest request;
+  api::ConsoleReply reply;
+  std::optional<ConsoleSession> session;
+  const auto exchange = [&] {
+    if (!session) session.emplace(*host_);
+    return session->exchange(request);
+  };
+  if (!stream->Read(&request)) return grpc::Status::OK;
+  // It is recorded as it opens, since it may stay open for days.
+  grpc::Status outcome =
+      record(context, {"console", "VM " + request.name()}, serve(context, &reply, exchange));
+  while (outcome.ok() && stream->Write(reply) && stream->Read(&request))
+    outcome = serve(context, &reply, exchange);
+  return outcome;
+}
+
+grpc::Status Service::ListRealGuests(Context* context, const api::Empty*, api::Census* reply) {
+  return serve(context, reply, [&]() -> Result<api::Census> {
+    const Locked locked(host_->lock);
+    return list_real_guests(host_->hypervisor);
+  });
+}
+
+grpc::Status Service::CheckGuests(Context* context, const api::Census* request,
+                                  api::Census* reply) {
+  return serve(context, reply, [&]() -> Result<api::Census> {
+    const Locked locked(host_->lock);
+    return check_guests(host_->hypervisor, host_->name(), *request);
+  });
+}
+
+grpc::Status Service::SetDeadline(Context* context, const api::Deadline* request, api::Empty*) {
+  return serve(context, [&] { return migrations_->set_deadline(*request); });
+}
+
 grpc::Status Service::Survey(Context* context, const api::Names* request, api::Census* reply) {
   return serve(context, reply, [&]() -> Result<api::Census> {
     const std::set<std::string> names(request->names().begin(), request->names().end());
@@ -395,6 +418,7 @@ grpc::Status Service::Survey(Context* context, const api::Names* request, api::C
 grpc::Status Service::StartMigration(Context* context, const api::StartMigrationRequest* request,
                                      api::Migration* reply) {
   const grpc::Status outcome = serve(context, [&] {
+    RETURN_IF_ERROR(check_may_start(host_->registry, host_->name(), *request));
     const auto start = [&]() -> Status {
       ASSIGN_OR_RETURN(*reply, migrations_->start(*request, caller(context)));
       return ok();
@@ -402,7 +426,9 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
     return request->options().dry_run() ? after_dry_runs(*host_, *migrations_, start) : start();
   });
   return record(context,
-                {request->drain() ? "drain" : "migrate",
+                {request->options().prepare()                            ? "prepare"
+                 : request->drain() || request->options().has_deadline() ? "drain"
+                                                                         : "migrate",
                  summary(*request, *reply),
                  reply->id(),
                  {request->destination()}},
@@ -412,11 +438,10 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
 grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
                                      Writer<api::Migration>* writer) {
   return serve(context, [&]() -> Status {
-    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
-    api::Migration status = outbound->status();
-    while (!is_final(status) && writer->Write(status)) status = outbound->next_status(status);
+    ASSIGN_OR_RETURN(const auto board, migrations_->board_of(request->name()));
+    api::Migration status = board->status();
+    while (!is_final(status) && writer->Write(status)) status = board->next_status(status);
     if (!is_final(status)) return ok();
-    host_->trails->flush();  // The caller may switch the host off next.
     writer->Write(status);
     return ok();
   });
@@ -454,6 +479,8 @@ grpc::Status Service::SetMigration(Context* context, const api::SetMigrationRequ
   if (request->max_stall_us() > 0)
     changes.push_back(fmt::format("longest stall to {:g} ms",
                                   static_cast<double>(request->max_stall_us()) / 1e3));
+  if (request->has_deadline())
+    changes.push_back(fmt::format("deadline to {} ms", request->deadline().within_ms()));
   const std::string what =
       changes.empty() ? "nothing" : "the migration's " + absl::StrJoin(changes, ", and its ");
   return record(context, {"set", what, request->id()}, outcome);
@@ -471,7 +498,8 @@ grpc::Status Service::DiscardVm(Context* context, const api::Name* request, api:
 
 grpc::Status Service::ClaimHook(Context* context, const api::HookClaim* request,
                                 api::HookClaim* reply) {
-  return serve(context, reply, [&] { return hooks_.claim(*request); });
+  *reply = *request;
+  return serve(context, [&] { return memo_.note_hook(request->roll(), request->running()); });
 }
 
 // The command records the event, once for all hosts.

@@ -5,12 +5,11 @@
 #include <set>
 
 #include "agent/daemon/event_log.h"
-#include "agent/daemon/hook_claims.h"
+#include "agent/daemon/memo_file.h"
 #include "agent/daemon/notice_reader.h"
 #include "agent/daemon/open_calls.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/daemon/uptime.h"
-#include "agent/host/losses.h"
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
 #include "agent/host/vms.h"
@@ -23,15 +22,13 @@ namespace caravan {
 // The gRPC face of an agent: it passes calls on, and records who changed what.
 class Service final : public api::Agent::Service {
  public:
-  Service(const AgentOptions& options, EventLog& events, NoticeReader& notices, Uptime& uptime)
+  Service(const AgentOptions& options, EventLog& events, NoticeReader& notices, Uptime& uptime,
+          MemoFile& memo)
       : security_(options.security),
         events_(events),
         notices_(notices),
         uptime_(uptime),
-        hooks_(options) {}
-
-  // Those that change nothing, and show nothing of a VM's memory.
-  static std::set<std::string> calls_for_viewers();
+        memo_(memo) {}
 
   // The port is bound early, to learn its number. Calls wait until the agent has caught up.
   void open(Host& host, Templates& templates, TemplateExchange& exchange, Migrations& migrations,
@@ -46,6 +43,7 @@ class Service final : public api::Agent::Service {
   grpc::Status GetCensus(Context*, const api::Empty*, api::Census*) override;
   grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
   grpc::Status ExpectRestart(Context*, const api::RestartExpectation*, api::Empty*) override;
+  grpc::Status SetDeadline(Context*, const api::Deadline*, api::Empty*) override;
   grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
                               api::Template*) override;
   grpc::Status FetchTemplate(Context*, const api::FetchTemplateRequest*, api::Template*) override;
@@ -59,11 +57,16 @@ class Service final : public api::Agent::Service {
   grpc::Status GetWorkload(Context*, const api::Name*, api::Workload*) override;
   grpc::Status PauseVms(Context*, const api::VmOrder*, api::VmList*) override;
   grpc::Status ResumeVms(Context*, const api::VmOrder*, api::VmList*) override;
+  grpc::Status SwitchPower(Context*, const api::PowerOrder*, api::Empty*) override;
   grpc::Status UndoOrder(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status CheckDeletion(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DeleteVms(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status GetPageMap(Context*, const api::Name*, Writer<api::Chunk>*) override;
+  grpc::Status OpenConsole(
+      Context*, grpc::ServerReaderWriter<api::ConsoleReply, api::ConsoleRequest>*) override;
+  grpc::Status ListRealGuests(Context*, const api::Empty*, api::Census*) override;
+  grpc::Status CheckGuests(Context*, const api::Census*, api::Census*) override;
   grpc::Status Survey(Context*, const api::Names*, api::Census*) override;
   grpc::Status StartMigration(Context*, const api::StartMigrationRequest*,
                               api::Migration*) override;
@@ -88,13 +91,12 @@ class Service final : public api::Agent::Service {
   EventLog& events_;
   NoticeReader& notices_;
   Uptime& uptime_;
-  HookClaims hooks_;
+  MemoFile& memo_;
   PauseOrders pauses_;
   mutable OpenCalls open_calls_{security_};
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;
   TemplateExchange* exchange_ = nullptr;
-  LossReporter losses_;
   Migrations* migrations_ = nullptr;
   Cached<api::Census>* census_ = nullptr;
   std::atomic<bool> open_ = false;

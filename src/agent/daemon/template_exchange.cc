@@ -24,6 +24,10 @@ std::string site_in(const Labels& labels) {
 Result<api::Template> TemplateExchange::fetch(const api::FetchTemplateRequest& request,
                                               const CalledOff& called_off) {
   RETURN_IF_ERROR(check_bandwidth(request.bandwidth_bits_per_s()));
+  if (request.only_own()) {
+    RETURN_IF_ERROR(templates_.resolve(request.name(), TemplateUse::kCopy).status());
+    return templates_.find(request.name()).value_or(api::Template());
+  }
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, fetching_, request.name());
   Result<api::Template> fetched;
@@ -34,7 +38,8 @@ Result<api::Template> TemplateExchange::fetch(const api::FetchTemplateRequest& r
 Result<api::Template> TemplateExchange::fetch_unless_held(const api::FetchTemplateRequest& request,
                                                           const CalledOff& called_off) {
   templates_.note_request(request.name(), request.id());
-  RETURN_IF_ERROR(templates_.confirm_name(request.name()));
+  ASSIGN_OR_RETURN(const TemplateIdentity meant,
+                   templates_.resolve(request.name(), TemplateUse::kCopy));
   const api::TemplateList checked = templates_.check({request.name()});
   for (const api::Template& own : checked.templates()) {
     if (!own.held()) continue;
@@ -43,7 +48,7 @@ Result<api::Template> TemplateExchange::fetch_unless_held(const api::FetchTempla
     return error(Code::kFailedPrecondition, "host {} has template {} in memory, but {}",
                  host_.name(), own.name(), own.problem());
   }
-  return fetch_from_any(request, called_off);
+  return fetch_from_any(meant, request, called_off);
 }
 
 bool TemplateExchange::vouches(const std::string& host, const records::Template& record) {
@@ -61,17 +66,18 @@ bool TemplateExchange::vouches(const std::string& host, const records::Template&
 // Others who need the template wait until it is known to stay.
 Status TemplateExchange::with_template(const std::string& name, const CalledOff& called_off,
                                        const std::function<Status()>& work) {
+  const Result<TemplateIdentity> meant = templates_.resolve(name, TemplateUse::kNewVm);
+  RETURN_IF_ERROR(meant.status());
   const auto fetch_and_work = [&] {
     RETURN_IF_ERROR(host_.check_open());
     const bool is_new = !templates_.find(name);
     api::FetchTemplateRequest request;
     request.set_name(name);
-    RETURN_IF_ERROR(fetch_from_any(request, called_off).status());
+    RETURN_IF_ERROR(fetch_from_any(*meant, request, called_off).status());
     Status done = work();
     if (!done.ok() && is_new) templates_.undo_import(name);
     return done;
   };
-  RETURN_IF_ERROR(templates_.confirm_name(name));
   {
     const Locked locked(host_.lock);
     const NameClaim claim(host_.lock, fetching_, name);
@@ -84,15 +90,13 @@ Status TemplateExchange::with_template(const std::string& name, const CalledOff&
   return work();
 }
 
-Result<api::Template> TemplateExchange::fetch_from_any(const api::FetchTemplateRequest& request,
+Result<api::Template> TemplateExchange::fetch_from_any(const TemplateIdentity& meant,
+                                                       const api::FetchTemplateRequest& request,
                                                        const CalledOff& called_off) {
   const std::string& name = request.name();
-  RETURN_IF_ERROR(check_name("template", name));
-  ASSIGN_OR_RETURN(const records::Template record, host_.registry.find_template(name));
-  const TemplateOrder order{
-      .identity = {name, record.digest(), static_cast<uint32_t>(record.pages())},
-      .bandwidth_bits_per_s = request.bandwidth_bits_per_s(),
-      .called_off = called_off};
+  const TemplateOrder order{.identity = meant,
+                            .bandwidth_bits_per_s = request.bandwidth_bits_per_s(),
+                            .called_off = called_off};
 
   std::map<std::string, std::string> failures;  // By holder.
   for (bool busy = true; busy && !called_off();) {
@@ -126,6 +130,12 @@ Result<api::Template> TemplateExchange::fetch_from_any(const api::FetchTemplateR
 Result<std::vector<HostEntry>> TemplateExchange::nearest_holders(
     const api::FetchTemplateRequest& request) {
   ASSIGN_OR_RETURN(std::vector<HostEntry> holders, host_.registry.holders_of(request.name()));
+  const auto is_named = [&](const HostEntry& each) { return each.record.name() == request.from(); };
+  if (!request.from().empty() && holders.size() >= kEnoughHolders &&
+      std::ranges::none_of(holders, is_named)) {
+    const Result<HostEntry> named = host_.registry.host(request.from());
+    if (named.ok() && named->alive) holders.push_back(*named);
+  }
   std::ranges::shuffle(holders, std::mt19937_64(host_.platform.fresh_seed()));
   std::ranges::stable_sort(holders, {}, [&](const HostEntry& holder) {
     return std::tuple(holder.record.name() != host_.name(), holder.record.name() != request.from(),
@@ -152,9 +162,9 @@ Result<Fetched> TemplateExchange::fetch_from(const records::Host& holder, Templa
 
 Status TemplateExchange::serve(Caller caller) {
   if (!take_place(caller.hello.source()))
-    return send_template(templates_, *caller.stream, /*busy=*/true);
+    return send_template(host_, templates_, *caller.stream, /*busy=*/true);
   host_.platform.spawn("template", [this, fetcher = std::make_shared<Caller>(std::move(caller))] {
-    const Status sent = send_template(templates_, *fetcher->stream, /*busy=*/false);
+    const Status sent = send_template(host_, templates_, *fetcher->stream, /*busy=*/false);
     if (!sent.ok())
       spdlog::warn("cannot send a template to {}: {}", fetcher->hello.source(), message_of(sent));
     const MutexLock lock(mutex_);

@@ -38,7 +38,8 @@ class TemplateExchange {
   bool vouches(const std::string& host, const records::Template& record);
   Result<api::Template> fetch_unless_held(const api::FetchTemplateRequest& request,
                                           const CalledOff& called_off);
-  Result<api::Template> fetch_from_any(const api::FetchTemplateRequest& request,
+  Result<api::Template> fetch_from_any(const TemplateIdentity& meant,
+                                       const api::FetchTemplateRequest& request,
                                        const CalledOff& called_off);
   Result<std::vector<HostEntry>> nearest_holders(const api::FetchTemplateRequest& request);
   Result<Fetched> fetch_from(const records::Host& holder, TemplateOrder order);

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <thread>
 
+#include "agent/daemon/disk_stream.h"
+#include "agent/daemon/paced_writer.h"
 #include "agent/host/template_file.h"
+#include "agent/host/vm_disks.h"
 #include "migration/protocol/timing.h"
-#include "migration/transport/pacer.h"
 #include "proto/templates.pb.h"
 
 namespace caravan {
@@ -30,15 +31,13 @@ bool is_zeros(std::span<const std::byte> page) {
 class PageSender {
  public:
   PageSender(Stream& stream, const wire::TemplateRequest& request)
-      : stream_(stream), present_(request.present()), pacer_(request.bandwidth_bits_per_s()) {
-    pacer_.note_backlog(true);
-  }
+      : writer_(stream, request.bandwidth_bits_per_s()), present_(request.present()) {}
 
   Status send_all(TemplateImage& image, uint32_t pages) {
     if (!fits_bits(present_, pages))
       return protocol_error("a request for a template of other size");
-    while (next_page_ < pages) {
-      ASSIGN_OR_RETURN(const std::span<const std::byte> slice, image.next());
+    for (std::string buffer; next_page_ < pages;) {
+      ASSIGN_OR_RETURN(const std::span<const std::byte> slice, image.next(buffer));
       for (size_t at = 0; at < slice.size(); at += kMessageBytes)
         RETURN_IF_ERROR(send(slice.subspan(at, std::min(kMessageBytes, slice.size() - at))));
     }
@@ -55,18 +54,11 @@ class PageSender {
       header.set_sent(header.sent() | 1U << i);
       payload_.insert(payload_.end(), page.begin(), page.end());
     }
-    const auto packed = payload_.empty() ? std::nullopt : compressor_.compress(payload_);
-    const std::span<const std::byte> bytes = packed.value_or(payload_);
-    std::this_thread::sleep_for(pacer_.debt(Clock::now()));
-    pacer_.charge(bytes.size(), Clock::now());
-    RETURN_IF_ERROR(stream_.write(header, bytes, packed.has_value()));
-    return stream_.flush();
+    return writer_.write(header, payload_);
   }
 
-  Stream& stream_;
+  PacedWriter writer_;
   const std::string& present_;
-  Pacer pacer_;
-  Compressor compressor_;
   std::vector<std::byte> payload_;
   uint32_t next_page_ = 0;
 };
@@ -90,6 +82,7 @@ Status receive_pages(Stream& stream, Payload& payload, std::string& slice) {
 wire::TemplateRequest request_for(const TemplateOrder& order, const Pins& present) {
   wire::TemplateRequest request;
   request.set_name(order.identity.name);
+  request.set_digest(order.identity.digest);
   request.set_takes_recipe(order.thrifty);
   request.set_bandwidth_bits_per_s(order.bandwidth_bits_per_s);
   request.set_present(make_bits(order.identity.pages));
@@ -103,11 +96,11 @@ Status holders_fault(const Status& status) {
   return status.ok() ? status : error(Code::kNotFound, "{}", tidy_text(message_of(status)));
 }
 
-Status send_verdict(Templates& templates, Stream& stream, const std::string& name) {
+Status send_verdict(Templates& templates, Stream& stream, const wire::TemplateRequest& request) {
   wire::TemplateReply reply;
   reply.set_reading(true);
   Instant said_at = Clock::now();
-  const Result<std::string> digest = templates.vouch(name, [&] {
+  const Result<std::string> digest = templates.vouch(request.name(), request.digest(), [&] {
     if (Clock::now() - said_at < kSilenceLimit / 10) return ok();
     said_at = Clock::now();
     return say(stream, reply);
@@ -131,6 +124,7 @@ Status ask_to_vouch(const std::string& self, const Peer& holder, const records::
   hello.set_stream(wire::Hello::TEMPLATE);
   wire::TemplateRequest request;
   request.set_name(record.name());
+  request.set_digest(record.digest());
   request.set_only_check(true);
   wire::TemplateReply reply;
   do {
@@ -144,7 +138,6 @@ Status ask_to_vouch(const std::string& self, const Peer& holder, const records::
     } while (reply.reading());
   } while (reply.busy());
   if (reply.has_refusal()) return invalid("{}", reply.refusal());
-  if (reply.has_label()) return invalid("its agent is of a release that cannot check its files");
   return reply.has_sound_digest() && reply.sound_digest() == record.digest()
              ? ok()
              : invalid("it has other bytes");
@@ -179,6 +172,10 @@ Result<Fetched> receive_template(Host& host, Templates& templates, const Templat
     label.mutable_header()->mutable_generated()->set_zero_fraction(
         theirs.generated().zero_fraction());
   }
+  label.mutable_header()->set_disk_digest(reply.label().header().disk_digest());
+  label.mutable_header()->set_disk_bytes(reply.label().header().disk_bytes());
+  ASSIGN_OR_RETURN(const disk::Bases::Hold disk,
+                   fetch_disk(host.disks->bases(), label.header(), *stream, order.called_off));
   Payload payload;
   TemplateImage image(label.header(), [&](uint32_t page, std::string& slice) {
     if (order.called_off()) return error(Code::kCancelled, "the copy was called off");
@@ -192,23 +189,26 @@ Result<Fetched> receive_template(Host& host, Templates& templates, const Templat
   return templates.import_copy(label, image);
 }
 
-Status send_template(Templates& templates, Stream& stream, bool busy) {
+Status send_template(Host& host, Templates& templates, Stream& stream, bool busy) {
   wire::TemplateRequest request;
   Payload unused;  // Without one, only a short message would be read.
   RETURN_IF_ERROR(stream.read(request, &unused));
-  RETURN_IF_ERROR(check_name("template", request.name()));
   RETURN_IF_ERROR(check_bandwidth(request.bandwidth_bits_per_s()));
   wire::TemplateReply reply;
   if (busy) {
     reply.set_busy(true);
     return say(stream, reply);
   }
-  if (request.only_check()) return send_verdict(templates, stream, request.name());
+  if (!request.base_digest().empty()) return send_base(host, request, stream);
+  RETURN_IF_ERROR(check_name("template", request.name()));
+  if (request.only_check()) return send_verdict(templates, stream, request);
   Status sent = templates.export_copy(
-      request.name(), [&](const api::TemplateFile& label, TemplateImage& image) {
+      request.name(), request.digest(), [&](const api::TemplateFile& label, TemplateImage& image) {
         *reply.mutable_label() = label;
         if (!request.takes_recipe()) reply.mutable_label()->mutable_header()->clear_generated();
         RETURN_IF_ERROR(say(stream, reply));
+        RETURN_IF_ERROR(
+            send_disk(host.disks->bases(), label.header(), stream, request.bandwidth_bits_per_s()));
         if (reply.label().header().has_generated()) return ok();
         return PageSender(stream, request).send_all(image, identity_of(label).pages);
       });

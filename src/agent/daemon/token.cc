@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <fstream>
 
+#include "agent/host/vm_disks.h"
 #include "base/random.h"
 #include "base/socket.h"
-#include "hypervisor/simulated/orphans.h"
-#include "registry/keys.h"
+#include "hypervisor/process/orphans.h"
 #include "security/x509.h"
 
 namespace caravan {
@@ -22,24 +22,6 @@ std::filesystem::path token_file(const AgentOptions& options) {
 
 std::string authority_of(const AgentOptions& options) {
   return options.security ? options.security->credentials()->authority : "";
-}
-
-std::filesystem::path signing_file(const AgentOptions& options) {
-  return options.state_dir / (options.name + ".signs");
-}
-
-Registry::Records records_to_believe(const AgentOptions& options) {
-  std::error_code unknown;
-  return std::filesystem::exists(signing_file(options), unknown) ? Registry::Records::kSigned
-                                                                 : Registry::Records::kAny;
-}
-
-// A renewal changes the authority's certificate, and keeps its key.
-std::string key_of_authority(const AgentOptions& options) {
-  const OpenSsl<X509> authority = parse_certificate(authority_of(options));
-  if (!authority) return "";
-  const ASN1_BIT_STRING* const key = X509_get0_pubkey_bitstr(authority.get());
-  return {key->data, key->data + key->length};
 }
 
 // Containers of unrelated clusters may agree in all else. A guest keeps its network while it lives.
@@ -55,6 +37,13 @@ std::string derived_token(const AgentOptions& options) {
 }
 
 }  // namespace
+
+std::string key_of_authority(const AgentOptions& options) {
+  const OpenSsl<X509> authority = parse_certificate(authority_of(options));
+  if (!authority) return "";
+  const ASN1_BIT_STRING* const key = X509_get0_pubkey_bitstr(authority.get());
+  return {key->data, key->data + key->length};
+}
 
 std::filesystem::path guest_log(const AgentOptions& options) {
   return options.state_dir / "guests.log";
@@ -74,10 +63,6 @@ void remember_token(const AgentOptions& options, const std::string& token) {
                token_file(options).string());
 }
 
-void remember_signing(const AgentOptions& options) {
-  if (options.security) std::ofstream(signing_file(options), std::ios::app).flush();
-}
-
 std::vector<std::string> marks_of(const AgentOptions& options) {
   const std::string host = fmt::format("{}\n{}\n", options.name, key_of_authority(options));
   std::vector<std::string> marks = {host + options.etcd_urls};
@@ -86,19 +71,18 @@ std::vector<std::string> marks_of(const AgentOptions& options) {
 }
 
 Result<std::string> token_of_guests(const AgentOptions& options, const Search& search) {
-  return recover_token({options.name, options.listen, guest_log(options), derived_token(options)},
-                       search);
+  return recover_token({options.name, guest_log(options), derived_token(options)}, search);
 }
 
-Result<std::string> recorded_token(Registry& registry, const AgentOptions& options,
+Result<std::string> recorded_token(HostRegistry& registry, const AgentOptions& options,
                                    const Search& search) {
-  const Result<HostEntry> known = registry.predecessor(options.name, records_to_believe(options));
+  const Result<HostEntry> known = registry.host(options.name);
   if (known.ok()) return known->record.token();
   if (!absl::IsNotFound(known.status()) && !absl::IsDataLoss(known.status())) return known.status();
   return token_of_guests(options, search);
 }
 
-Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token,
+Status confirm_token(HostRegistry& registry, const AgentOptions& options, const std::string& token,
                      const Search& search) {
   ASSIGN_OR_RETURN(const std::string recorded, recorded_token(registry, options, search));
   if (recorded == token) return ok();
@@ -111,42 +95,24 @@ Status confirm_token(Registry& registry, const AgentOptions& options, const std:
                options.name, token);
 }
 
-Status confirm_vms_gone(Store& etcd, Registry& registry, const AgentOptions& options,
-                        const Search& search) {
-  const std::string key = keys::roster(options.name);
-  ASSIGN_OR_RETURN(const Snapshot snapshot, etcd.glance({KeyRange::only(key)}));
-  records::Roster roster;
-  if (!roster.ParseFromString(snapshot.value_of(key)) || roster.vms().empty()) return ok();
-  const Result<std::vector<records::Vm>> owned = registry.vms_on(options.name);
-  if (!owned.ok()) return absl::IsUnavailable(owned.status()) ? owned.status() : ok();
-  std::map<std::string, Endpoint> addresses;
-  for (const api::Vm& vm : roster.vms()) {
-    const Result<Endpoint> address = Endpoint::parse(vm.address());
-    if (address.ok() && address->ip() == options.listen.ip() &&
-        std::ranges::count(*owned, vm.name(), &records::Vm::name) > 0)
-      addresses[vm.name()] = *address;
-  }
-  return confirm_not_hidden(addresses, search);
-}
-
 Whereabouts whereabouts_of(Endpoint agent) {
   if (listen_on(agent.with_port(0)).ok()) return Whereabouts::kThisMachine;
   return connect_to(agent, 1s).ok() ? Whereabouts::kAnswersElsewhere
                                     : Whereabouts::kSilentElsewhere;
 }
 
-bool last_agent_may_be_gone(Registry& registry, const AgentOptions& options) {
+bool last_agent_may_be_gone(HostRegistry& registry, const AgentOptions& options) {
   const Result<HostEntry> known = registry.host(options.name);
   const Result<Endpoint> last =
       known.ok() ? Endpoint::parse(known->record.api_address()) : known.status();
   return absl::IsUnavailable(last.status()) || (last.ok() && listen_on(*last).ok());
 }
 
-Status confirm_machine(Registry& registry, const AgentOptions& options, const Residents& residents,
+Status confirm_machine(HostRegistry& registry, const AgentOptions& options,
+                       const Residents& residents,
                        const std::function<Whereabouts(Endpoint)>& locate) {
-  const Result<HostEntry> known = registry.predecessor(options.name, Registry::Records::kAny);
-  if (absl::IsNotFound(known.status()) || absl::IsDataLoss(known.status()))
-    return registry.inherit_tombstones(options.name);
+  const Result<HostEntry> known = registry.host(options.name);
+  if (absl::IsNotFound(known.status()) || absl::IsDataLoss(known.status())) return ok();
   RETURN_IF_ERROR(known.status());
   const Result<Endpoint> last = Endpoint::parse(known->record.api_address());
   const Whereabouts where = last.ok() ? locate(*last) : Whereabouts::kThisMachine;
@@ -157,8 +123,8 @@ Status confirm_machine(Registry& registry, const AgentOptions& options, const Re
                  "agent, or if another host has that address now, run `caravan host delete {0}`",
                  options.name, last->to_string());
   }
-  ASSIGN_OR_RETURN(const auto vms, registry.vms_on(options.name));
-  ASSIGN_OR_RETURN(const auto migrations, registry.open_migrations_of(options.name));
+  ASSIGN_OR_RETURN(const auto vms, registry.own_vms());
+  ASSIGN_OR_RETURN(const auto migrations, registry.open_ids());
   const auto is_here = [&](const records::Vm& vm) {
     const auto resident = residents.find(VmId{vm.uid()});
     return resident != residents.end() && raw(resident->second) == vm.epoch();
@@ -171,7 +137,16 @@ Status confirm_machine(Registry& registry, const AgentOptions& options, const Re
   };
   if (std::ranges::any_of(vms, is_here) ||
       (migrations.empty() && std::ranges::all_of(vms, has_come_back)))
-    return registry.inherit_tombstones(options.name);
+    return ok();
+  // Disks do not show whose machine this is, since a folder can be copied.
+  const std::filesystem::path disks = VmDisks::folder_in(options.state_dir, options.name);
+  if (std::error_code missing; !is_empty(disks, missing) && !missing) {
+    return error(Code::kAlreadyExists,
+                 "host '{0}' is another machine, at {1}, where its VMs may be running; if it is "
+                 "this machine, give it that address too until the agent has started, since "
+                 "deleting the host would delete the disks in {2}",
+                 options.name, last->ip(), disks.string());
+  }
   // The deletion of the host could end the guests that are here.
   if (!residents.empty()) {
     return error(Code::kAlreadyExists,

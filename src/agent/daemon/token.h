@@ -12,10 +12,13 @@
 #include <vector>
 
 #include "agent/daemon/agent.h"
-#include "hypervisor/simulated/search.h"
-#include "registry/registry.h"
+#include "hypervisor/process/search.h"
+#include "registry/host_registry.h"
 
 namespace caravan {
+
+// A renewal changes the authority's certificate, and keeps this.
+std::string key_of_authority(const AgentOptions& options);
 
 // Where the host's guests print.
 std::filesystem::path guest_log(const AgentOptions& options);
@@ -24,10 +27,6 @@ std::optional<std::string> remembered_token(const AgentOptions& options);
 // The state folder must exist.
 void remember_token(const AgentOptions& options, const std::string& token);
 
-// Once an agent has signed the host's record in etcd, one that is not signed has no token of this
-// machine's.
-void remember_signing(const AgentOptions& options);
-
 // The host's marks (claim.h): its name and authority's key with its address, and the same with its
 // etcd. No host of another cluster has either, and an agent that comes back keeps at least one.
 std::vector<std::string> marks_of(const AgentOptions& options);
@@ -35,36 +34,32 @@ std::vector<std::string> marks_of(const AgentOptions& options);
 // If the host has none, it follows from its name, authority and network and the folder's path.
 Result<std::string> token_of_guests(const AgentOptions& options, const Search& search);
 // That of the host's earlier agents. If etcd knows of none, it is that of the host's guests.
-Result<std::string> recorded_token(Registry& registry, const AgentOptions& options,
+Result<std::string> recorded_token(HostRegistry& registry, const AgentOptions& options,
                                    const Search& search);
 
 // Fails if etcd's token for the host is not `token`, and marks guests on this machine. An agent can
 // serve only one arena, so the next one is left to start with etcd's.
-Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token,
+Status confirm_token(HostRegistry& registry, const AgentOptions& options, const std::string& token,
                      const Search& search);
-
-// For an agent that has found no guest, and may follow one of an earlier version: fails if a VM
-// that etcd gives to the host still seems to listen where it did.
-Status confirm_vms_gone(Store& etcd, Registry& registry, const AgentOptions& options,
-                        const Search& search);
 
 enum class Whereabouts { kThisMachine, kAnswersElsewhere, kSilentElsewhere };
 Whereabouts whereabouts_of(Endpoint agent);
 
 // Unless etcd does not say, the host's last agent had an address of this machine's at which nobody
 // listens now.
-bool last_agent_may_be_gone(Registry& registry, const AgentOptions& options);
+bool last_agent_may_be_gone(HostRegistry& registry, const AgentOptions& options);
 
 // The one rule by which a name passes from one machine to another. Fails if the host's last agent
 // had an address that is not this machine's, and either still answers there, or has left VMs or
 // migrations, unless one of those VMs is here in its recorded epoch. A VM that is here in a later
 // epoch has not been left there. The state folder is no evidence, since it may have been copied.
-// Nor are other guests, which may have been deleted, nor a record's lack of a signature.
+// Nor are other guests, which may have been deleted.
 //
 // A guest that was only arriving has the epoch 0, since another machine may have got that one
 // later.
 using Residents = std::map<VmId, Epoch>;
-Status confirm_machine(Registry& registry, const AgentOptions& options, const Residents& residents,
+Status confirm_machine(HostRegistry& registry, const AgentOptions& options,
+                       const Residents& residents,
                        const std::function<Whereabouts(Endpoint)>& locate = whereabouts_of);
 
 }  // namespace caravan

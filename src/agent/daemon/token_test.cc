@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/testing.h"
+#include "registry/host_calls.h"
 #include "registry/memory_store.h"
 #include "registry/registry_testing.h"
 
@@ -14,12 +15,15 @@ namespace {
 class Namesake : public testing::Test {
  protected:
   Status starts(Whereabouts last_agent, const Residents& residents = {}) {
-    return confirm_machine(registry_, options_, residents, [&](Endpoint) { return last_agent; });
+    return confirm_machine(agent_, options_, residents, [&](Endpoint) { return last_agent; });
   }
 
   const ScratchFolder folder_;
   const AgentOptions options_{.name = "a", .state_dir = folder_.path()};
-  Registry registry_{std::make_shared<MemoryStore>()};
+  const std::shared_ptr<Store> store_ = std::make_shared<MemoryStore>();
+  Registry registry_{store_};
+  HostCalls calls_{store_};
+  HostRegistry agent_{"a", calls_.channel()};
   const Incarnation a_ = must(registry_.register_host(host_at("a", "192.0.2.1:7400")));
 };
 
@@ -49,6 +53,17 @@ TEST_F(Namesake, GainsNothingByVmsOtherThanTheHosts) {
                        {VmId{vms[1].uid()}, Epoch{vms[1].epoch() + 2}}};
   const Status refusal = starts(Whereabouts::kSilentElsewhere, here);
   EXPECT_THAT(refusal, FailsWith(Code::kAlreadyExists, "is another machine"));
+  EXPECT_THAT(message_of(refusal), testing::Not(testing::HasSubstr("host delete")));
+}
+
+TEST_F(Namesake, IsNotToldToDeleteTheHostWhileItHasDisks) {
+  must(registry_.add_vms(a_, group_on(a_, 1)));
+  std::filesystem::create_directory(folder_.path() / "a.vms");
+  EXPECT_THAT(starts(Whereabouts::kSilentElsewhere),
+              FailsWith(Code::kAlreadyExists, "host delete"));
+  std::filesystem::create_directory(folder_.path() / "a.vms/1");
+  const Status refusal = starts(Whereabouts::kSilentElsewhere);
+  EXPECT_THAT(refusal, FailsWith(Code::kAlreadyExists, "would delete the disks"));
   EXPECT_THAT(message_of(refusal), testing::Not(testing::HasSubstr("host delete")));
 }
 
@@ -89,7 +104,8 @@ TEST_F(Namesake, GainsNothingByACopyOfTheStateFolder) {
 }
 
 TEST(Token, DiffersBetweenContainersThatAgreeInAllElse) {
-  Registry registry(std::make_shared<MemoryStore>());
+  HostCalls calls(std::make_shared<MemoryStore>());
+  HostRegistry registry("a", calls.channel());
   const AgentOptions options{.name = "a", .state_dir = "/var/lib/caravan"};
   std::optional<std::string> other;
   std::thread([&] {

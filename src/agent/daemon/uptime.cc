@@ -59,7 +59,7 @@ Uptime::Uptime(const AgentOptions& options)
   std::string state;
   const bool noted = std::ifstream(file_) >> boot >> began_ms >> state && boot == this_boot();
   if (noted && began_ms >= 0 && began_ms <= since_boot() / 1ms) last_host_began_ = began_ms * 1ms;
-  // An agent of an earlier release leaves a token and no note, and is taken to have been stopped.
+  // A token shows that there was an agent. If its note has been lost, it counts as stopped.
   const bool died = noted ? state == kRunning : !remembered_token(options);
   host_began_ = died ? process_began("self") : last_host_began_;
 }
@@ -90,7 +90,6 @@ Status Uptime::expect_restart(bool expected) {
 Duration Uptime::of_machine() const { return since_boot() - machine_began_; }
 Duration Uptime::of_host() const { return since_boot() - host_began_; }
 
-bool Uptime::has_note() const { return ::access(file_.c_str(), F_OK) == 0; }
 void Uptime::note_running() const { note(kRunning); }
 void Uptime::note_stopped() const { note(kStopped); }
 

@@ -9,7 +9,7 @@
 #include "agent/daemon/agent.h"
 #include "base/clock.h"
 #include "base/mutex.h"
-#include "hypervisor/simulated/spawner.h"
+#include "hypervisor/process/spawner.h"
 
 namespace caravan {
 
@@ -32,8 +32,6 @@ class Uptime {
   Duration of_machine() const;
   Duration of_host() const;
 
-  // Whether an agent later than 411e67d has had this state folder.
-  bool has_note() const;
   // For the next agent.
   void note_running() const;
   void note_stopped() const;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "agent/host/requests.h"
 
 namespace caravan {
@@ -28,7 +26,7 @@ Participant::Wake Driver::wake() {
           link->wake(duty == Duty::kSendBulk ? Lane::kBulk : Lane::kControl);
         });
       case Duty::kWork:
-        return host_.lock.on_release([wanted = work_wanted_] { wanted->signal(); });
+        return work_.wake();
       case Duty::kAttend:
         return host_.lock.on_release([wanted = attention_wanted_] { wanted->signal(); });
     }
@@ -44,6 +42,7 @@ void Driver::start(std::function<void()> on_tick) {
       participant_->tick();
       on_tick();
       follow_bandwidth();
+      work_.tick();
       const std::shared_ptr<Carrier> link = link_;
       const bool failed = link && !participant_->link_up();
       locked.unlock();
@@ -51,11 +50,7 @@ void Driver::start(std::function<void()> on_tick) {
       if (failed) link->close();
     }
   });
-  const unsigned workers = std::clamp(host_.platform.processors() / 4, 1U, 8U);
-  for (unsigned i = 0; i < workers; ++i) {
-    threads_.emplace_back(host_.platform, "work", [this] { work(); });
-  }
-  work_wanted_->signal();
+  work_.begin();
 }
 
 // There is no sense in waiting for a new link to a host that has been revoked.
@@ -71,13 +66,6 @@ void Driver::shun_if_revoked() {
 void Driver::follow_bandwidth() {
   const std::optional<uint64_t> wanted = participant_->new_bandwidth();
   if (link_ && wanted && std::exchange(bandwidth_, wanted) != wanted) link_->set_bandwidth(*wanted);
-}
-
-void Driver::work() {
-  while (work_wanted_->wait(1s)) {
-    const Locked locked(host_.lock, /*background=*/true);
-    while (participant_->work()) host_.lock.yield();
-  }
 }
 
 void Driver::plug_in(std::shared_ptr<Carrier> link, std::function<void()> on_message) {
@@ -107,6 +95,7 @@ void Driver::relink(const std::shared_ptr<Carrier>& link) {
   earlier_traffic_ = traffic().value_or(earlier_traffic_);
   link_ = link;
   bandwidth_.reset();
+  participant_->hear_lander();
   participant_->relinked();
   locked.unlock();
   connect_ports(*link);
@@ -130,17 +119,23 @@ void Driver::connect_ports(Carrier& link) {
   Locked asking(host_.lock);
   const bool sends_memory = participant_->sends_memory();
   asking.unlock();
+  // For those of its methods that need no lock.
+  Participant* const thread_safe = participant_;
   link.start({
       .produce =
-          [this, sends_memory](Lane lane, Message& message) {
+          [this, sends_memory, thread_safe](Lane lane, Message& message) {
+            if (lane == Lane::kBulk && thread_safe->produce_queued(message)) return true;
             const Locked locked(host_.lock, /*background=*/lane == Lane::kBulk && sends_memory);
             on_message_();
             return participant_->produce(lane, message);
           },
       .consume =
-          [this, sends_memory](Lane lane, const Message& message) {
+          [this, sends_memory, thread_safe](Lane lane, const Message& message) {
+            const Landed landed = lane == Lane::kBulk ? thread_safe->land(message) : Landed::kNo;
+            if (landed == Landed::kQuietly) return;
             const Locked locked(host_.lock, /*background=*/lane == Lane::kBulk && !sends_memory);
-            participant_->consume(lane, message);
+            landed == Landed::kNo ? participant_->consume(lane, message)
+                                  : participant_->hear_lander();
             on_message_();
           },
       .failed =
@@ -180,9 +175,9 @@ void Driver::run_to_end(const records::Migration& record, const std::function<vo
     if (!last) attention_wanted_->wait(kRetryInterval);
   }
   ending_->close();
-  work_wanted_->close();
   relink_wanted_->close();
   threads_.clear();
+  work_.end();
   close_link();
 }
 
@@ -198,7 +193,9 @@ void Driver::ask_registry(const records::Migration& record) {
   if (const auto* opening = std::get_if<protocol::Abandon>(&*request))
     rounds_opened_ = opening->round.number;
   Result<protocol::Event> event = answer(*request, host_, record, terms);
-  if (!event.ok()) return spdlog::warn("migration={} {}", id_, message_of(event.status()));
+  if (!event.ok()) spdlog::warn("migration={} {}", id_, message_of(event.status()));
+  if (absl::IsDataLoss(event.status())) event = protocol::Forgotten{};
+  if (!event.ok()) return;
   locked.lock();
   // What etcd said of the peer is out of date if the peer has been reached since.
   if (checks_peer(request) && (link_ != link || !checks_peer(participant_->registry_request())))

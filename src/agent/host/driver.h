@@ -20,7 +20,7 @@ class Driver {
 
   void attach(Participant& participant) REQUIRES(host_lock) { participant_ = &participant; }
 
-  // Starts the clock and the workers. `on_tick` is called with the lock, after the participant's
+  // Starts the clock and the work. `on_tick` is called with the lock, after the participant's
   // tick.
   void start(std::function<void()> on_tick = [] {});
   // Connects the participant to its first link, if it has one. `on_message` is called with the
@@ -48,7 +48,6 @@ class Driver {
  private:
   void shun_if_revoked() REQUIRES(host_lock);
   void follow_bandwidth() REQUIRES(host_lock);
-  void work();
   void connect_ports(Carrier& link);
   void relink(const std::shared_ptr<Carrier>& link);
   std::shared_ptr<Carrier> current_link();
@@ -64,7 +63,7 @@ class Driver {
   bool shunning_ GUARDED_BY(host_lock) = false;
   std::function<void()> on_message_;
   const std::unique_ptr<Platform::Wakeup> relink_wanted_ = host_.platform.make_wakeup();
-  const std::shared_ptr<Platform::Wakeup> work_wanted_ = host_.platform.make_wakeup();
+  Workers::Job work_{*host_.workers, [this]() REQUIRES(host_lock) { return participant_->work(); }};
   const std::shared_ptr<Platform::Wakeup> attention_wanted_ = host_.platform.make_wakeup();
   const std::unique_ptr<Platform::Wakeup> ending_ = host_.platform.make_wakeup();
   std::vector<Thread> threads_;

@@ -4,12 +4,21 @@
 
 namespace caravan {
 
+std::shared_ptr<HostRegistry> Host::arbiter_of(const std::string& id) const {
+  if (arbiters != nullptr && is_local(id)) return arbiters->of(id);
+  return {std::shared_ptr<void>(), &registry};
+}
+
 Status Host::check_open() const {
   ASSIGN_OR_RETURN(const HostEntry entry, registry.host(name()));
   if (entry.cordoned) {
     return error(Code::kFailedPrecondition,
                  "host {0} is cordoned and takes no VMs; see `caravan host uncordon {0}`", name());
   }
+  return check_not_draining();
+}
+
+Status Host::check_not_draining() const {
   const Locked locked(lock);
   if (drain.empty()) return ok();
   return error(Code::kFailedPrecondition,
@@ -27,9 +36,19 @@ Result<std::shared_ptr<Vm>> Host::owned(const std::string& vm) const {
 
 Result<std::shared_ptr<Vm>> Host::idle(const std::string& vm) const {
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> found, owned(vm));
+  if (found->idle() && found->saved) {
+    return error(Code::kFailedPrecondition, "VM {0} is saved to disk; see `caravan vm resume {0}`",
+                 vm);
+  }
   if (found->idle()) return found;
   return error(Code::kFailedPrecondition, "VM {} is {}; try again when that is over", vm,
                found->describe_activity());
+}
+
+Status Host::check_on(const Vm& vm) {
+  if (!vm.powered_off()) return ok();
+  return error(Code::kFailedPrecondition, "VM {0} is stopped; see `caravan vm start {0}`",
+               vm.name());
 }
 
 records::Vm Host::record_of(const Vm& vm) const {
@@ -38,7 +57,8 @@ records::Vm Host::record_of(const Vm& vm) const {
   record.set_host(name());
   record.set_uid(raw(vm.metadata().id));
   record.set_epoch(raw(vm.metadata().epoch));
-  record.set_pages(vm.memory().pages());
+  record.set_pages(vm.memory().ram_pages());
+  record.set_template_name(vm.provenance().template_name.str());
   return record;
 }
 
@@ -53,7 +73,7 @@ Status Host::out_of_memory(const std::string& what, uint64_t frames) const {
       "host {} is too full for {}{}: {} of its {} are in use or reserved; delete something, or "
       "choose another host",
       name(), what, frames > 0 ? fmt::format(", which needs {}", format_frames(frames)) : "",
-      format_frames(store().capacity() - store().available()), format_frames(store().capacity()));
+      format_frames(store().cap() - store().available()), format_frames(store().cap()));
 }
 
 Status check_bandwidth(uint64_t bits_per_s) {

@@ -3,38 +3,56 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
+#include "agent/host/arbiters.h"
 #include "agent/host/folder.h"
 #include "agent/host/platform.h"
+#include "agent/host/workers.h"
 #include "hypervisor/host_lock.h"
 #include "hypervisor/hypervisor.h"
 #include "proto/model.pb.h"
-#include "registry/registry.h"
+#include "registry/host_registry.h"
 #include "security/credentials.h"
 
 namespace caravan {
 
-class Trails;
+class PreparedStore;
+class Reconciler;
+
+class VmDisks;
 
 // What every part of a running agent works with. It lasts as long as the process.
 struct Host {
   Platform& platform;
   HostLock& lock;
   Hypervisor& hypervisor GUARDED_BY(host_lock);
-  Registry& registry;  // It blocks, so never call it with the lock.
-  const Incarnation self;
+  HostRegistry& registry;  // It blocks, so never call it with the lock.
+  Incarnation self;        // It has its number from before the host takes commands.
   const std::map<std::string, std::string> labels;
   const std::filesystem::path guest_log;
   const Security security;
-  Trails* const trails = nullptr;  // A simulated host has none.
   Folder* const unmade = nullptr;  // For the notes of unmade_vms.h, if it keeps any.
+  VmDisks* disks = nullptr;        // A simulated host has none.
+  Arbiters* arbiters = nullptr;    // Nor these.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
+  // When the host is to be taken away. No VM moves here until then, unless a drain has ended and
+  // left that to its cordon, or the host has been uncordoned.
+  Instant deadline GUARDED_BY(host_lock){};
 
   bool registry_away GUARDED_BY(host_lock) = false;  // It did not take the last sign of life.
+  uint32_t vms_lost GUARDED_BY(host_lock) = 0;       // etcd gives them to it, and it has no copy.
+  std::set<uint64_t> ended GUARDED_BY(host_lock);    // Deleted VMs whose tombstones can go, by uid.
+  Reconciler* reconciler = nullptr;                  // From before it takes commands.
+  std::vector<std::string> save_warnings GUARDED_BY(host_lock);  // As in api::Host.
+
+  // Other hosts' prepared copies, by their names.
+  std::multimap<std::string, std::shared_ptr<PreparedStore>> prepared GUARDED_BY(host_lock);
 
   FrameStore& frame_store = hypervisor.store();  // It has a lock of its own.
+  std::unique_ptr<Workers> workers = std::make_unique<Workers>(platform, lock);
 
   const std::string& name() const { return self.host; }
   FrameStore& store() const { return frame_store; }
@@ -43,13 +61,18 @@ struct Host {
     const Locked locked(lock);
     registry_away = !answers;
   }
+  // Who decides a migration or a round: the registry, unless it is a local one.
+  std::shared_ptr<HostRegistry> arbiter_of(const std::string& id) const;
   // OK if the host takes new VMs.
   Status check_open() const EXCLUDES(host_lock);
+  Status check_not_draining() const EXCLUDES(host_lock);  // The part that needs no member.
 
   // One that this host owns and that has not died, whether or not it is busy.
   Result<std::shared_ptr<Vm>> owned(const std::string& vm) const REQUIRES(host_lock);
-  // The same, but FAILED_PRECONDITION if it is busy.
+  // The same, but FAILED_PRECONDITION if it is busy or saved.
   Result<std::shared_ptr<Vm>> idle(const std::string& vm) const REQUIRES(host_lock);
+  // FAILED_PRECONDITION if it is powered off.
+  static Status check_on(const Vm& vm);
   records::Vm record_of(const Vm& vm) const;
   Status out_of_memory(const std::string& what, uint64_t frames) const;
 };

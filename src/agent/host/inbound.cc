@@ -6,18 +6,26 @@
 #include <set>
 #include <utility>
 
+#include "agent/host/arriving_disks.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/settlement.h"
-#include "agent/host/trails.h"
 #include "base/json/json.h"
 #include "migration/codec.h"
-#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
 
 constexpr Duration kLongestWait = 365 * 24h;
 constexpr Duration kPollInterval = 500ms;
+
+Status check_no_deadline(const Host& host) REQUIRES(host_lock) {
+  const Duration left = host.deadline - host.lock.now();
+  if (host.deadline == Instant{} || left <= 0s) return ok();
+  return error(Code::kFailedPrecondition,
+               "host {0} has a deadline of its own, in {1}, and takes no VMs; see `caravan host "
+               "uncordon {0}`",
+               host.name(), format_duration(left));
+}
 
 // The guests that were never taken over here, and have no copy here that ever could be. Empty
 // while the migration is not settled. The copies are looked at first, since one that is revived
@@ -31,28 +39,27 @@ std::optional<protocol::Guests> find_dead(Host& host, const wire::Hello& hello) 
   for (const auto& [name, vm] : host.hypervisor.vms()) here.insert(name);
   locked.unlock();
 
-  const Result<MigrationEntry> entry = host.registry.migration(hello.migration());
+  const std::shared_ptr<HostRegistry> arbiter = host.arbiter_of(hello.migration());
+  const Result<MigrationEntry> entry = arbiter->migration(hello.migration());
   if (absl::IsUnavailable(entry.status())) return std::nullopt;
   if (!entry.ok() || entry->record.status().source() != hello.source() ||
-      entry->record.status().destination() != host.name() ||
-      (!hello.record_digest().empty() &&
-       hello.record_digest() != Signatures::digest(entry->record)))
+      entry->record.status().destination() != host.name())
     return protocol::Guests{};
   const Account& account = entry->account;
   if (!account.state || !is_final(*account.state)) return std::nullopt;
-  const Result<std::vector<records::Vm>> at_home = host.registry.vms_on(hello.source());
-  const Result<std::vector<records::Vm>> moved = host.registry.vms_on(host.name());
-  if (!at_home.ok() || !moved.ok()) return std::nullopt;
+  const std::vector<records::Vm> group(entry->record.vms().begin(), entry->record.vms().end());
+  const Result<std::vector<records::Vm>> records = arbiter->locate(group);
+  if (!records.ok()) return std::nullopt;
 
   protocol::Guests dead;
   for (uint32_t index = 0; const records::Vm& vm : entry->record.vms()) {
-    const auto stands = [&](const std::vector<records::Vm>& records, uint64_t moves) {
-      const auto found = std::ranges::find(records, vm.uid(), &records::Vm::uid);
-      return found != records.end() && found->epoch() == vm.epoch() + moves;
+    const auto stands = [&](const std::string& on, uint64_t moves) {
+      const auto found = std::ranges::find(*records, vm.uid(), &records::Vm::uid);
+      return found != records->end() && found->host() == on && found->epoch() == vm.epoch() + moves;
     };
     const auto among = [&](const auto& names) { return std::ranges::count(names, vm.name()) > 0; };
     if (!among(here) && !among(account.confirmed) &&
-        (stands(*at_home, 0) || (among(account.left_out) && stands(*moved, 1))))
+        (stands(hello.source(), 0) || (among(account.left_out) && stands(host.name(), 1))))
       dead.push_back(GuestIndex{index});
     ++index;
   }
@@ -84,12 +91,10 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
     if (!dead && ending->unsettled) return link->close();
   }
   Destination::Ticket ticket =
-      ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket(hello);
-  if (record_ && host_.trails != nullptr) {
-    host_.trails->note_arrival(*record_);
-    host_.trails->take_over(*record_, hello);
-  }
+      ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket();
   ticket.source_incarnation = hello.source_incarnation();
+  if (host_.disks != nullptr)
+    ticket.disks = std::make_shared<ArrivingDisks>(host_, ticket, hello.bandwidth_bits_per_s());
   // Only a migration that the registry has is worth waiting for.
   if (record_)
     ticket.resume_within = std::min<uint64_t>(hello.resume_within_ms(), kLongestWait / 1ms) * 1ms;
@@ -100,6 +105,11 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   }
   {
     const Locked locked(host_.lock);
+    if (const Status stays = check_no_deadline(host_); !stays.ok())
+      ticket.refusal = message_of(stays);
+    for (const auto& [source, copy] : host_.prepared) {
+      if (source == source_ && copy->copy() != 0) ticket.prepared = copy;
+    }
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
     if (ending && ending->last_word) encode(*ending->last_word, destination_->send());
     if (dead && !dead->empty())
@@ -109,7 +119,8 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
     if (!ending && hello.attempt() > 0) destination_->send().mutable_resumed();
   }
   driver_.start([this]() REQUIRES(host_lock) {
-    destination_->note_registry(host_.registry_away);
+    destination_->note_registry(host_.registry_away && !is_local(id_));
+    if (!destination_->group().empty()) destination_->give_up_unless(check_no_deadline(host_));
     publish();
   });
   driver_.plug_in(std::move(link));
@@ -135,14 +146,15 @@ void Inbound::recover(std::set<std::string> open) {
   conclude(fmt::format("the agent on {} restarted", host_.name()), std::move(open));
 }
 
-Destination::Ticket Inbound::fetch_ticket(const wire::Hello& hello) {
+Destination::Ticket Inbound::fetch_ticket() {
   Destination::Ticket ticket{id_, source_, host_.name()};
   // A refusal must reach the source before it takes this host's silence for a broken link.
   const Instant deadline = host_.lock.now() + kSilenceLimit - 1s;
-  const BackgroundCall<Status> checking(host_.platform,
-                                        [&host = host_] { return host.check_open(); });
+  const BackgroundCall<Status> checking(host_.platform, [&host = host_, id = id_] {
+    return is_local(id) ? host.check_not_draining() : host.check_open();
+  });
   const BackgroundCall<Result<MigrationEntry>> reading(
-      host_.platform, [&host = host_, id = id_] { return host.registry.migration(id); });
+      host_.platform, [arbiter = arbiter_, id = id_] { return arbiter->migration(id); });
   const Status late =
       error(Code::kUnavailable, "host {} cannot reach etcd; check the network between them",
             host_.name());
@@ -159,15 +171,9 @@ Destination::Ticket Inbound::fetch_ticket(const wire::Hello& hello) {
       entry->record.status().destination() != host_.name()) {
     return ticket;
   }
-  // With a forged uid, a guest would be ended by the tombstone of an earlier VM of its name.
-  if (!hello.record_digest().empty() &&
-      hello.record_digest() != Signatures::digest(entry->record)) {
-    ticket.refusal = "somebody has rewritten the migration's record in etcd; start it again";
-    return ticket;
-  }
   record_ = entry->record;
   for (const records::Vm& vm : record_->vms())
-    ticket.guests.push_back({vm.name(), VmId{vm.uid()}, Epoch{vm.epoch() + 1}});
+    ticket.guests.push_back({vm.name(), VmId{vm.uid()}, Epoch{vm.epoch() + 1}, vm.template_name()});
   return ticket;
 }
 
@@ -241,7 +247,7 @@ std::optional<protocol::Abort> Inbound::last_word() const {
 
 std::optional<MigrationEntry> Inbound::read(const std::string& id) const {
   Result<MigrationEntry> entry;
-  driver_.insist([&] { return (entry = host_.registry.migration(id)).status(); }).IgnoreError();
+  driver_.insist([&] { return (entry = arbiter_->migration(id)).status(); }).IgnoreError();
   if (entry.ok()) return *entry;
   const Locked locked(host_.lock);
   quarantine_unsettled(host_, id);
@@ -284,7 +290,7 @@ void Inbound::record_kept() {
     kept.push_back(vm->name());
   }
   locked.unlock();
-  if (kept != kept_on_record_ && host_.registry.record_kept(host_.self, id_, kept).ok())
+  if (kept != kept_on_record_ && arbiter_->record_kept(id_, kept).ok())
     kept_on_record_ = std::move(kept);
 }
 
@@ -319,7 +325,7 @@ void Inbound::close(const std::string& id, const std::string& reason) {
   } else if (!entry->open || (!entry->account.at_risk.empty() && !keeps())) {
     return;
   }
-  driver_.insist([&] { return host_.registry.close_migration(last, /*overwrite=*/false); })
+  driver_.insist([&] { return arbiter_->close_migration(last, /*overwrite=*/false); })
       .IgnoreError();
 }
 

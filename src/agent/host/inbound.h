@@ -45,7 +45,7 @@ class Inbound {
   std::optional<protocol::Abort> last_word() const;
 
  private:
-  Destination::Ticket fetch_ticket(const wire::Hello& hello);
+  Destination::Ticket fetch_ticket();
   std::optional<protocol::Guests> fetch_dead(const wire::Hello& hello);
   void finish();
   // Settles whatever etcd still has open, in case the source is gone, and closes the records. They
@@ -61,6 +61,7 @@ class Inbound {
 
   Host& host_;
   const std::string id_;
+  const std::shared_ptr<HostRegistry> arbiter_ = host_.arbiter_of(id_);
   const std::string source_;
   const bool recovering_ = false;
   std::optional<records::Migration> record_;

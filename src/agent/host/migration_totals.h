@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "registry/registry.h"
+#include "registry/entries.h"
 
 namespace caravan {
 

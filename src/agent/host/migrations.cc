@@ -4,6 +4,7 @@
 #include <set>
 
 #include "agent/host/arrived.h"
+#include "agent/host/vm_disks.h"
 
 namespace caravan {
 namespace {
@@ -15,11 +16,20 @@ Status check_options(const api::MigrationOptions& options) {
   constexpr Duration kYear = 365 * 24h;
   if (!api::MigrationOptions::Mode_IsValid(options.mode())) return invalid("unknown mode");
   RETURN_IF_ERROR(check_bandwidth(options.bandwidth_bits_per_s()));
+  if (options.only_link() && !options.dry_run()) return invalid("only a dry run can have no VMs");
+  if (options.has_deadline() && (options.deadline().within_ms() == 0 || !options.commit_each()))
+    return invalid("a deadline needs a time, and its VMs must commit as they arrive");
   if (options.max_stall_us() > uint64_t{1h / 1us} ||
-      std::max(options.timeout_ms(), options.resume_within_ms()) > uint64_t{kYear / 1ms}) {
+      std::max({options.timeout_ms(), options.resume_within_ms(), options.deadline().within_ms(),
+                options.deadline().spent_ms()}) > uint64_t{kYear / 1ms}) {
     return invalid("the stall can be at most an hour, and the other times at most a year");
   }
   return ok();
+}
+
+void note_deadline(Host& host, const api::MigrationOptions& options) REQUIRES(host_lock) {
+  if (options.has_deadline() && !options.dry_run())
+    host.deadline = host.lock.now() + std::max(time_left(options.deadline()), kSilenceLimit);
 }
 
 api::Migration describe_new(const Host& host, const api::StartMigrationRequest& request,
@@ -40,7 +50,8 @@ bool is_round(const api::Migration& status) { return !status.round_of().empty();
 }  // namespace
 
 Result<api::Migration> Migrations::start(const api::StartMigrationRequest& request,
-                                         const std::string& operator_name) {
+                                         const std::string& operator_name,
+                                         const std::optional<Route>& local) {
   RETURN_IF_ERROR(check_options(request.options()));
   const Provisos provisos(request.provisos().begin(), request.provisos().end());
   if (provisos.size() > kMostProvisos)
@@ -48,26 +59,44 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   if (request.destination() == host_.name())
     return invalid("the VMs are on {} already; choose another host", host_.name());
   HostEntry destination;
-  if (!request.destination().empty()) {
+  const Instant asked_at = host_.lock.now();
+  if (local) {
+    destination = local->destination;
+  } else if (!request.destination().empty()) {
     ASSIGN_OR_RETURN(destination, host_.registry.host(request.destination()));
   }
+  const Countdown::Setting setting{request.options().dry_run() ? dry_convoy_ : convoy_,
+                                   host_.lock.now() - asked_at};
   api::Migration status = describe_new(host_, request, operator_name);
+  if (local) status.set_id(local->id);
 
   Locked locked(host_.lock);
+  if (request.options().prepare()) return preparations_.start(request, std::move(status));
+  note_deadline(host_, request.options());
   if (!request.options().dry_run()) end_dry_runs(request, status.id());
   ASSIGN_OR_RETURN(Group group, choose_group(request));
-  if (group.empty()) {
+  if (std::ranges::any_of(group, &Vm::powered_off)) {
+    const Status prepared = host_.disks->prepare_stopped(group);
+    ASSIGN_OR_RETURN(group, choose_group(request));
+    if (request.options().has_deadline()) std::erase_if(group, std::not_fn(&Vm::alive));
+    if (!request.options().has_deadline() || group.empty()) RETURN_IF_ERROR(prepared);
+  }
+  if (group.empty() && !request.options().only_link()) {
     locked.unlock();
     return drain_nothing(std::move(status), request.options().dry_run());
   }
   if (request.destination().empty())
     return invalid("{} has VMs to move, so name a destination", host_.name());
   for (const auto& vm : group) status.add_vms(vm->name());
+  const std::shared_ptr<Feeder> prepared = preparations_.offer_to(request, group);
   const auto outbound = std::make_shared<Outbound>(
       host_,
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
-                    destination.record.incarnation()},
+                    destination.record.incarnation(), host_.platform.planner_maker(), setting,
+                    prepared},
       group, request.drain());
+  outbound->on_end = [this, had_copy = prepared != nullptr](const api::Migration& last)
+                         REQUIRES(host_lock) { preparations_.hear_of_end(last, had_copy); };
   launch(outbound, [outbound, destination, provisos] { outbound->run(destination, provisos); });
   return outbound->status();
 }
@@ -93,6 +122,7 @@ void Migrations::end_dry_runs(const api::StartMigrationRequest& request, const s
 }
 
 Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request) const {
+  if (request.options().only_link()) return Group();
   std::set<std::string> names(request.vms().begin(), request.vms().end());
   if (request.drain()) {
     const std::set<std::string> staying = std::exchange(names, {});
@@ -103,6 +133,13 @@ Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request
   } else if (names.empty()) {
     return invalid("name at least one VM to migrate");
   }
+  // In an emergency, one VM that is busy or gone must not keep the others here.
+  const auto unfit = [this](const std::string& vm) REQUIRES(host_lock) {
+    const auto found = host_.idle(vm);
+    return !found.ok() || awaits_outcome(**found);
+  };
+  if (request.options().has_deadline() && !std::ranges::all_of(names, unfit))
+    std::erase_if(names, unfit);
   if (names.size() > Group::kMaxGuests) {
     return invalid(
         "a group holds at most {} VMs, and this one has {}; move some with `caravan migrate` first",
@@ -116,6 +153,12 @@ Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request
                    name);
     }
     ASSIGN_OR_RETURN(group.emplace_back(), host_.idle(name));
+    // An agent that has yet to reach a member has not taken up what the last one left.
+    if (awaits_outcome(*group.back())) {
+      return error(Code::kFailedPrecondition,
+                   "VM {} waits for an earlier migration to be settled; leave it out with --except",
+                   name);
+    }
   }
   return group;
 }
@@ -124,8 +167,11 @@ Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry
   status.set_state(dry_run ? api::Migration::FITS : api::Migration::COMMITTED);
   status.set_reason("there was nothing to move");
   if (dry_run) return status;
-  RETURN_IF_ERROR(host_.registry.cordon(host_.name(), status.started_by()));
-  RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
+  const std::shared_ptr<HostRegistry> arbiter = host_.arbiter_of(status.id());
+  RETURN_IF_ERROR(arbiter->cordon(status.started_by()));
+  RETURN_IF_ERROR(arbiter->close_migration(status, /*overwrite=*/true));
+  const Locked locked(host_.lock);
+  preparations_.hear_of_end(status, /*had_copy=*/false);
   return status;
 }
 
@@ -178,6 +224,7 @@ Migrations::History Migrations::history() const {
   for (const auto& inbound : inbound_) {
     if (const auto status = inbound->status()) history.add(*status, host_.name());
   }
+  for (const auto& copy : preparations_.own()) history.latest.push_back(copy->board().status());
   // A destination's own verdict gives way to etcd's account at the end, and a counter cannot fall.
   history.inbound.by_state = past_.inbound.by_state;
   history.inbound.vms_committed = past_.inbound.vms_committed;
@@ -186,12 +233,20 @@ Migrations::History Migrations::history() const {
 
 // The ids of its rounds begin with its own.
 bool Migrations::attending(const std::string& id) const {
+  return std::ranges::any_of(attended(), [&](const auto& each) { return each.starts_with(id); });
+}
+
+std::vector<std::string> Migrations::attended() const {
   const MutexLock lock(mutex_);
-  return std::ranges::any_of(inbound_,
-                             [&](const auto& each) { return each->id().starts_with(id); }) ||
-         std::ranges::any_of(outbound_, [&](const auto& each) REQUIRES(mutex_) {
-           return each.first.starts_with(id) && std::ranges::count(ended_, each.first) == 0;
-         });
+  std::vector<std::string> ids(awaited_.begin(), awaited_.end());
+  for (const auto& inbound : inbound_) ids.push_back(inbound->id());
+  for (const auto& [id, outbound] : outbound_) {
+    if (std::ranges::count(ended_, id) == 0) ids.push_back(id);
+  }
+  for (const auto& copy : preparations_.own()) {
+    if (!is_final(copy->board().state())) ids.push_back(copy->record().status().id());
+  }
+  return ids;
 }
 
 Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const {
@@ -200,16 +255,39 @@ Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const 
   return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host_.name(), id);
 }
 
+Result<std::shared_ptr<const StatusBoard>> Migrations::board_of(const std::string& id) const {
+  if (const std::shared_ptr<Preparation> copy = preparations_.find(id))
+    return std::shared_ptr<const StatusBoard>(copy, &copy->board());
+  ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(id));
+  return std::shared_ptr<const StatusBoard>(outbound, &outbound->board());
+}
+
+bool Migrations::sending() const {
+  const MutexLock lock(mutex_);
+  return std::ranges::any_of(outbound_, [](const auto& each) {
+    return each.second->board().state() <= api::Migration::AUDITING;
+  });
+}
+
+std::optional<Result<api::Migration>> Migrations::steer_prepared(
+    const std::string& id, const std::function<void(Preparation&)>& change) const {
+  const std::shared_ptr<Preparation> copy = preparations_.find(id);
+  if (!copy) return std::nullopt;
+  const Locked locked(host_.lock);
+  if (copy->ended()) return error(Code::kFailedPrecondition, "migration {} has ended", id);
+  change(*copy);
+  return copy->board().status();
+}
+
 // After a restart its rounds are taken up on their own.
 Result<api::Migration> Migrations::cancel(const std::string& id, const std::string& reason) {
-  MutexLock lock(mutex_);
-  std::set<std::string> waiting = backlog_;
-  lock.unlock();
-  std::erase_if(waiting, [&](const std::string& each) { return migration_of(each) != id; });
-  for (const std::string& each : waiting) RETURN_IF_ERROR(take_from_backlog(each));
+  const auto change = [&](Preparation& copy) REQUIRES(host_lock) {
+    copy.end(api::Migration::ABORTED, tidy_text(reason));
+  };
+  if (const auto status = steer_prepared(id, change)) return *status;
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> whole, find(id));
   whole->cancel(reason);
-  lock.lock();
+  MutexLock lock(mutex_);
   const auto all = outbound_;
   lock.unlock();
   for (const auto& [each, outbound] : all) {
@@ -220,27 +298,53 @@ Result<api::Migration> Migrations::cancel(const std::string& id, const std::stri
 
 Result<api::Migration> Migrations::pause(const std::string& id,
                                          const std::string& operator_name) const {
+  const auto change = [&](Preparation& copy)
+                          REQUIRES(host_lock) { copy.pause(tidy_text(operator_name)); };
+  if (const auto status = steer_prepared(id, change)) return *status;
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(id));
   return outbound->steer([&](Source& source) { source.pause(tidy_text(operator_name)); });
 }
 
 Result<api::Migration> Migrations::resume(const std::string& id) const {
+  const auto change = [&](Preparation& copy) REQUIRES(host_lock) { copy.pause(std::nullopt); };
+  if (const auto status = steer_prepared(id, change)) return *status;
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(id));
   return outbound->steer(&Source::resume);
 }
 
 Result<api::Migration> Migrations::set(const api::SetMigrationRequest& request) const {
-  if (!request.has_bandwidth_bits_per_s() && request.max_stall_us() == 0)
+  if (!request.has_bandwidth_bits_per_s() && request.max_stall_us() == 0 && !request.has_deadline())
     return invalid("say what to set: --bandwidth, --max-stall or both");
   api::MigrationOptions options;
   options.set_bandwidth_bits_per_s(request.bandwidth_bits_per_s());
   options.set_max_stall_us(request.max_stall_us());
+  options.set_commit_each(true);
+  if (request.has_deadline()) *options.mutable_deadline() = request.deadline();
   RETURN_IF_ERROR(check_options(options));
+  if (preparations_.find(request.id()) && (request.max_stall_us() > 0 || request.has_deadline()))
+    return invalid("a prepared copy stops no VM, and takes only --bandwidth");
+  const auto change = [&](Preparation& copy) REQUIRES(host_lock) {
+    copy.set_bandwidth(request.bandwidth_bits_per_s());
+  };
+  if (const auto status = steer_prepared(request.id(), change)) return *status;
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(request.id()));
-  return outbound->steer([&](Source& source) {
+  return outbound->steer([&](Source& source) REQUIRES(host_lock) {
+    note_deadline(host_, options);
+    if (request.has_deadline()) source.move_deadline(request.deadline());
     if (request.has_bandwidth_bits_per_s()) source.set_bandwidth(request.bandwidth_bits_per_s());
     if (request.max_stall_us() > 0) source.set_max_stall(request.max_stall_us() * 1us);
   });
+}
+
+Status Migrations::set_deadline(const api::Deadline& deadline) const {
+  api::MigrationOptions options;
+  options.set_commit_each(true);
+  if (deadline.within_ms() > 0) *options.mutable_deadline() = deadline;
+  RETURN_IF_ERROR(check_options(options));
+  const Locked locked(host_.lock);
+  host_.deadline = {};
+  note_deadline(host_, options);
+  return ok();
 }
 
 void Migrations::cancel_all(const std::string& reason) {
@@ -251,8 +355,10 @@ void Migrations::cancel_all(const std::string& reason) {
   const Locked locked(host_.lock);
   host_.lock.wait_until(
       [&] {
-        return std::ranges::all_of(
-            all, [](const auto& entry) { return is_final(entry.second->status()); });
+        return std::ranges::all_of(all, [](const auto& entry) {
+          const api::Migration status = entry.second->status();
+          return is_final(status) || awaits_operator(status);
+        });
       },
       kSilenceLimit + kLeaseWait);
   // Once this agent has gone, only etcd can repeat the ends that it has reported.
@@ -268,6 +374,7 @@ void Migrations::cancel_all(const std::string& reason) {
 }
 
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
+  if (hello.prepare()) return preparations_.receive(hello, link);
   {
     const MutexLock lock(mutex_);
     for (const auto& inbound : inbound_) {
@@ -294,9 +401,10 @@ std::optional<Inbound::Ending> Migrations::ending_of(const wire::Hello& hello) c
   }
   if (hello.first_link()) return std::nullopt;
   const MutexLock lock(mutex_);
-  const bool unsettled = std::ranges::any_of(inbound_, [&](const auto& each) {
-    return each->id() == hello.migration() && each->recovering();
-  });
+  const bool unsettled =
+      awaited_.contains(hello.migration()) || std::ranges::any_of(inbound_, [&](const auto& each) {
+        return each->id() == hello.migration() && each->recovering();
+      });
   return {{fmt::format("{} has given the migration up, or its agent has restarted", host_.name()),
            std::nullopt, unsettled}};
 }

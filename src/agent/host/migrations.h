@@ -11,6 +11,7 @@
 #include "agent/host/inbound.h"
 #include "agent/host/migration_totals.h"
 #include "agent/host/outbound.h"
+#include "agent/host/preparations.h"
 #include "base/mutex.h"
 
 namespace caravan {
@@ -34,22 +35,35 @@ class Migrations {
   explicit Migrations(Host& host, Listener on_ending = {})
       : host_(host), on_ending_(std::move(on_ending)) {}
 
+  // Of a local move, which asks the registry nothing.
+  struct Route {
+    std::string id;
+    HostEntry destination;
+  };
+
   Result<api::Migration> start(const api::StartMigrationRequest& request,
-                               const std::string& operator_name);
+                               const std::string& operator_name,
+                               const std::optional<Route>& local = {});
   // One from this host that is under way, or that ended lately. The host's lock may be held.
   Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
+  Result<std::shared_ptr<const StatusBoard>> board_of(const std::string& id) const;
   Result<api::Migration> pause(const std::string& id, const std::string& operator_name) const;
   Result<api::Migration> resume(const std::string& id) const;
   Result<api::Migration> set(const api::SetMigrationRequest& request) const;
+  Status set_deadline(const api::Deadline& deadline) const;
   History history() const;
   // Whether this host has anything of a migration, or of one of its rounds, left to settle.
   bool attending(const std::string& id) const;
+  std::vector<std::string> attended() const;  // The ids of those.
 
   // Takes on a migration whose source has called.
   void receive(const wire::Hello& hello, std::shared_ptr<Carrier> link);
   // Takes up the migrations of the host's previous agent, and ends the VMs that it left half
   // made.
   Status recover();
+  // The same for its local moves, which that leaves alone: these, and any that a copy names. Each
+  // is taken up in the background, once its arbiter answers.
+  void recover_local(std::set<std::string> ids);
   // At an operator's word.
   Result<api::Migration> cancel(const std::string& id, const std::string& reason);
   // Returns once those from this host have ended, or after a few seconds.
@@ -66,16 +80,24 @@ class Migrations {
   void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
   void remember(const api::Migration& status) REQUIRES(mutex_);
   void take_up(std::vector<MigrationEntry> entries) REQUIRES(host_lock);
-  void work_off_backlog(std::set<std::string> under_way);
-  Status take_from_backlog(const std::string& id);
+  // Of the copies that are `its`, any that none of the entries settles goes into quarantine.
+  void settle_copies(const std::function<bool(const Vm&)>& its, std::vector<MigrationEntry> entries)
+      REQUIRES(host_lock);
+  void await_arbiter(const std::string& id);
+  bool sending() const;
+  // Changes the course of a prepared copy, if that is what the id names.
+  std::optional<Result<api::Migration>> steer_prepared(
+      const std::string& id, const std::function<void(Preparation&)>& change) const;
 
   Host& host_;
   const Listener on_ending_;
+  const std::shared_ptr<policy::Convoy> convoy_ = std::make_shared<policy::Convoy>();
+  const std::shared_ptr<policy::Convoy> dry_convoy_ = std::make_shared<policy::Convoy>();
   mutable Mutex mutex_;  // Taken after the host's lock.
   std::map<std::string, std::shared_ptr<Outbound>> outbound_ GUARDED_BY(mutex_);
   std::deque<std::string> ended_ GUARDED_BY(mutex_);  // Those of `outbound_` that are over.
   std::set<std::shared_ptr<Inbound>> inbound_ GUARDED_BY(mutex_);
-  std::set<std::string> backlog_ GUARDED_BY(mutex_);  // Left open, and not yet taken up.
+  std::set<std::string> awaited_ GUARDED_BY(mutex_);  // Local moves that are yet to be taken up.
   // Of the inbound migrations that ended lately, for sources that have yet to hear them.
   struct LastWord {
     std::string id;
@@ -84,6 +106,10 @@ class Migrations {
   };
   std::deque<LastWord> last_words_ GUARDED_BY(mutex_);
   History past_ GUARDED_BY(mutex_);
+  Preparations preparations_{host_, [this] { return sending(); },
+                             [this](const api::Migration& status) {
+                               if (on_ending_) on_ending_(status);
+                             }};
 };
 
 }  // namespace caravan

@@ -7,15 +7,12 @@
 #include <set>
 #include <utility>
 
+#include "agent/host/disk_custody.h"
 #include "agent/host/migrations.h"
 #include "agent/host/quarantine.h"
 
 namespace caravan {
 namespace {
-
-// Anybody can write a record that has left no copy here, and each takes a thread until it ends.
-constexpr size_t kMostWithoutCopies = 32;
-constexpr Duration kBacklogInterval = 500ms;
 
 // Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
 bool has_forgotten(const Host& host, const MigrationEntry& entry, const Vm& member) {
@@ -23,7 +20,8 @@ bool has_forgotten(const Host& host, const MigrationEntry& entry, const Vm& memb
          (member.metadata().committed && entry.outcome != Outcome::kCommit);
 }
 
-Result<std::vector<MigrationEntry>> read_all(Registry& registry, const std::set<std::string>& ids) {
+Result<std::vector<MigrationEntry>> read_all(HostRegistry& registry,
+                                             const std::set<std::string>& ids) {
   std::vector<MigrationEntry> entries;
   for (const std::string& id : ids) {
     Result<MigrationEntry> entry = registry.migration(id);
@@ -33,28 +31,8 @@ Result<std::vector<MigrationEntry>> read_all(Registry& registry, const std::set<
   return entries;
 }
 
-// Older sources did not record their leave in etcd. They noted it beside each lent guest, in the
-// byte that is now `quarantined`. A real quarantine follows a commit that the copy has seen, and a
-// list of arrivals that gives the guest away.
-void allow_for_older_source(const Host& host, MigrationEntry& entry) REQUIRES(host_lock) {
-  const api::Migration& status = entry.record.status();
-  if (entry.record.records_leave() || status.source() != host.name()) return;
-  const bool recorded = entry.leave;
-  bool any_lent = false;
-  for (const auto& vm : copies_left_by(host, status.id())) {
-    Metadata& metadata = vm->metadata();
-    if (metadata.migration.str() != status.id()) continue;
-    any_lent = true;
-    if (metadata.route != 0) continue;  // No older source has lent it, whatever the record says.
-    const bool listed = entry.arrivals && std::ranges::count(entry.arrivals->vms(), vm->name()) > 0;
-    if (!metadata.quarantined || has_forgotten(host, entry, *vm) || listed ||
-        (metadata.committed && recorded))
-      continue;
-    metadata.quarantined = false;
-    entry.leave = true;
-  }
-  // With no copy left to tell, it may have been given.
-  entry.leave |= !any_lent;
+bool awaits_registry(const Vm& vm) {
+  return awaits_outcome(vm) && !is_local(vm.metadata().migration.str());
 }
 
 }  // namespace
@@ -62,82 +40,97 @@ void allow_for_older_source(const Host& host, MigrationEntry& entry) REQUIRES(ho
 // Everything that can fail comes first, because a failure is followed by another attempt, and no
 // migration may be taken up twice.
 Status Migrations::recover() {
-  ASSIGN_OR_RETURN(const std::vector<std::string> open, host_.registry.open_ids_of(host_.name()));
-  std::set<std::string> ids;
-  std::set<std::string> backlog;
+  RETURN_IF_ERROR(claim_moved_disks(host_));
+  ASSIGN_OR_RETURN(const std::vector<std::string> open, host_.registry.open_ids());
+  std::set<std::string> ids(open.begin(), open.end());
   std::vector<records::Vm> unborn;
   {
     const Locked locked(host_.lock);
     for (const auto& vm : host_.hypervisor.select([](const Vm&) { return true; })) {
       const Standing standing = vm->metadata().standing;
-      if (awaits_outcome(*vm)) ids.insert(vm->metadata().migration.str());
+      if (awaits_registry(*vm)) ids.insert(vm->metadata().migration.str());
       if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
     }
   }
-  std::set<std::string> with_copies = ids;
-  for (const std::string& id : ids) with_copies.insert(migration_of(id));
-  std::set<std::string> without_copies;
-  for (const std::string& id : open) {
-    const bool now = with_copies.contains(id) || without_copies.size() < kMostWithoutCopies;
-    (now ? ids : backlog).insert(id);
-    if (now && !with_copies.contains(id)) without_copies.insert(id);
-  }
-  for (const records::Vm& vm : unborn) {
-    // A forged move can keep its record from being removed, and then that is called lost.
-    const Status removed = host_.registry.remove_vms({&vm, 1});
-    if (absl::IsUnavailable(removed)) return removed;
-  }
+  if (!unborn.empty()) RETURN_IF_ERROR(host_.registry.remove_vms(unborn));
   ASSIGN_OR_RETURN(std::vector<MigrationEntry> unsettled, read_all(host_.registry, ids));
 
   const Locked locked(host_.lock);
-  for (MigrationEntry& entry : unsettled) allow_for_older_source(host_, entry);
-  for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
-    if (is_lent_without_leave(*vm))
-      vm->provenance().without_leave_in = vm->metadata().migration.str();
-    vm->metadata().before_leave = false;  // What this agent asks of etcd may settle it otherwise.
-    if (vm->metadata().quarantined) keep_in_quarantine(*vm);
-  }
-  take_up(std::move(unsettled));
+  settle_copies(awaits_registry, std::move(unsettled));
   for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.idle(); })) {
     if (vm->metadata().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
-    if (awaits_outcome(*vm)) keep_in_quarantine(*vm);
   }
-  if (backlog.empty()) return ok();
-  spdlog::warn("{} open migrations have left no copy here, and wait their turn", backlog.size());
-  const MutexLock lock(mutex_);
-  backlog_ = std::move(backlog);
-  host_.platform.spawn("backlog", [this, without_copies] { work_off_backlog(without_copies); });
   return ok();
 }
 
-void Migrations::work_off_backlog(std::set<std::string> under_way) {
-  for (;; host_.platform.sleep(kBacklogInterval)) {
-    // A destination attends to a round under its migration's id.
-    std::erase_if(under_way, [&](const std::string& id) { return !attending(migration_of(id)); });
-    while (under_way.size() < kMostWithoutCopies) {
-      MutexLock lock(mutex_);
-      if (backlog_.empty()) return;
-      const std::string id = *backlog_.begin();
-      lock.unlock();
-      if (!take_from_backlog(id).ok()) break;
-      under_way.insert(id);
-    }
+void Migrations::settle_copies(const std::function<bool(const Vm&)>& its,
+                               std::vector<MigrationEntry> entries) {
+  for (const auto& vm : host_.hypervisor.select(its)) {
+    vm->note_leave();  // What this agent asks of etcd may settle it otherwise.
+    if (vm->is<copy_state::Quarantined>()) keep_in_quarantine(*vm);
   }
-}
-
-Status Migrations::take_from_backlog(const std::string& id) {
-  ASSIGN_OR_RETURN(std::vector<MigrationEntry> entries, read_all(host_.registry, {id}));
-  const Locked locked(host_.lock);
-  MutexLock lock(mutex_);
-  if (backlog_.erase(id) == 0) return ok();
-  lock.unlock();
-  for (MigrationEntry& entry : entries) allow_for_older_source(host_, entry);
   take_up(std::move(entries));
-  return ok();
+  for (const auto& vm : host_.hypervisor.select(its)) {
+    if (vm->idle()) keep_in_quarantine(*vm);
+  }
+}
+
+void Migrations::recover_local(std::set<std::string> ids) {
+  const Locked locked(host_.lock);
+  for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
+    if (awaits_registry(*vm)) continue;
+    ids.insert(migration_of(vm->metadata().migration.str()));
+    if (vm->is<copy_state::Quarantined>()) keep_in_quarantine(*vm);
+    if (vm->idle() && !is_lent_without_leave(*vm)) vm->activity = Activity::kMigrating;
+  }
+  const MutexLock lock(mutex_);
+  awaited_ = ids;
+  for (const std::string& id : ids) {
+    host_.platform.spawn("arbiter", [this, id] {
+      await_arbiter(id);
+      const MutexLock ending(mutex_);
+      awaited_.erase(id);
+    });
+  }
+}
+
+// Guests without leave come home first, so that they never wait for the destination.
+void Migrations::await_arbiter(const std::string& id) {
+  const std::shared_ptr<HostRegistry> arbiter = host_.arbiter_of(id);
+  const auto its = [&](const Vm& vm) {
+    return awaits_outcome(vm) && migration_of(vm.metadata().migration.str()) == id;
+  };
+  const auto comes_home = [&](const Vm& vm) { return its(vm) && is_lent_without_leave(vm); };
+  for (;; host_.platform.sleep(200ms)) {
+    Locked locked(host_.lock);
+    if (!host_.hypervisor.select(comes_home).empty()) continue;
+    std::set<std::string> ids;
+    for (const auto& vm : host_.hypervisor.select(its)) ids.insert(vm->metadata().migration.str());
+    locked.unlock();
+    const Result<std::vector<std::string>> open = arbiter->open_ids();
+    if (!open.ok()) continue;
+    ids.insert(open->begin(), open->end());
+    Result<std::vector<MigrationEntry>> entries = read_all(*arbiter, ids);
+    if (!entries.ok()) continue;
+    // The arbiter may be another host, whose word counts only for this move.
+    std::erase_if(*entries, [&](const MigrationEntry& entry) {
+      const api::Migration& status = entry.record.status();
+      return migration_of(status.id()) != id || status.prepares();
+    });
+    locked.lock();
+    for (const auto& vm : host_.hypervisor.select(its)) {
+      if (vm->activity == Activity::kMigrating) vm->activity = Activity::kNone;
+    }
+    return settle_copies(its, *std::move(entries));
+  }
 }
 
 // A source takes up each round on its own, since guests that have no leave must not wait for it.
 void Migrations::take_up(std::vector<MigrationEntry> entries) {
+  std::erase_if(entries, [&](const MigrationEntry& entry) REQUIRES(host_lock) {
+    if (entry.record.status().prepares()) preparations_.take_up(entry);
+    return entry.record.status().prepares();
+  });
   std::set<std::string> forgotten;
   for (const MigrationEntry& entry : entries) {
     const std::string& id = entry.record.status().id();

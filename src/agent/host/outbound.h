@@ -1,14 +1,14 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <functional>
 #include <memory>
 #include <optional>
 
 #include "agent/host/driver.h"
+#include "agent/host/recovered_status.h"
 #include "agent/host/settlement.h"
-#include "base/mutex.h"
+#include "agent/host/status_board.h"
 #include "migration/source.h"
 #include "proto/agent.pb.h"
 
@@ -26,10 +26,12 @@ class Outbound {
   Outbound(Host& host, const MigrationEntry& entry) REQUIRES(host_lock);
   void settle();
 
+  // Is told of the final status, with the lock, before anybody else.
+  std::function<void(const api::Migration&)> on_end = [](const api::Migration&) {};
+
   bool dry_run() const { return options_.dry_run(); }
-  api::Migration status() const;
-  // Waits until the status has changed from `seen`, or for a tenth of a second.
-  api::Migration next_status(const api::Migration& seen) const;
+  const StatusBoard& board() const { return board_; }
+  api::Migration status() const { return board_.status(); }
 
   void cancel(const std::string& reason);
   // Quarantines the copies that are kept only until a silent destination gives its word.
@@ -41,20 +43,13 @@ class Outbound {
   void locate(const Vm& vm, api::Vm& description) const REQUIRES(host_lock);
 
  private:
-  // Of the VMs for whose fate a new agent waits, though it has no copy that could run.
-  struct Departures {
-    std::vector<std::string> deleted;
-    std::vector<std::string> revived;
-
-    void apply_to(Account& account, api::Migration& status) const;
-  };
-
   Status open(const HostEntry& destination, const Provisos& provisos);
   Result<std::shared_ptr<Carrier>> dial(const HostEntry& destination);
   std::shared_ptr<Carrier> dial_again(const HostEntry& destination);
   bool follow_settlement();
+  // Whether it is etcd that says how the migration has ended.
+  bool goes_by_registry() const { return recovered_ || unheard_end_.has_value(); }
   void record_ending();
-  Result<Departures> find_departures(const MigrationEntry& entry) const;
   void report_recovery(const Result<MigrationEntry>& entry, const Departures& departures)
       REQUIRES(host_lock);
   void attend();
@@ -67,6 +62,7 @@ class Outbound {
 
   Host& host_;
   const std::string id_;
+  const std::shared_ptr<HostRegistry> arbiter_ = host_.arbiter_of(id_);
   const api::MigrationOptions options_;
   const bool drain_ = false;
   const bool recovered_ = false;
@@ -88,10 +84,11 @@ class Outbound {
   uint32_t rounds_closed_ = 0;     // Only the running thread uses it.
   int quarantined_on_record_ = 0;  // Likewise.
   std::atomic<bool> cancelled_ = false;
+  // The source's last status, if a cancel has ended it before the destination's word came. It is
+  // set before the settlement begins.
+  std::optional<api::Migration> unheard_end_;
 
-  mutable Mutex mutex_;  // Taken after the host's lock.
-  mutable std::condition_variable changed_;
-  api::Migration status_ GUARDED_BY(mutex_);
+  StatusBoard board_;
 };
 
 }  // namespace caravan

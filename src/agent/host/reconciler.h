@@ -1,71 +1,51 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
-#include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "agent/host/host.h"
+#include "agent/host/sync_loop.h"
 
 namespace caravan {
 
-bool may_have_rival(const Vm& vm);
-// It runs here, or on loan from here, and no migration can have given it to another host.
-bool runs_as_own(const Vm& vm) REQUIRES(host_lock);
-// Stops a guest and puts it in quarantine. Returns false if it is busy, so that this must be tried
-// again. A migration that has yet to give leave for it is ended, to make that soon.
-bool put_aside(Vm& vm, const std::string& why) REQUIRES(host_lock);
-
-// Keeps this host's guests and the registry's list of them in agreement.
-//
-// A guest is ended only on the signed tombstone of its deletion, and never for its absence from a
-// list: an etcd that has lost its data, or was restored from a backup, must not cost a running
-// guest its life. Such a guest is recorded again. One that etcd has given to another host is
-// stopped and quarantined, so that no VM runs twice for long, whatever has gone wrong. Call
-// everything here without the lock.
+// Tells the registry which copies of VMs this host has, and carries out its verdicts. It decides
+// nothing: registry/judge.h does. Call everything here without the lock.
 class Reconciler {
  public:
-  // Anybody may have written a record that gives a guest to another host. This is to find out from
-  // that host, without blocking, and to stop the guest if need be. Without one, records are
-  // believed.
-  using Challenge = std::function<void(std::vector<records::Vm>)>;
+  // Is told once of VMs that have been lost, in words, and must not block.
+  using LossListener = std::function<void(const std::string&)>;
 
-  explicit Reconciler(Host& host, Challenge challenge = nullptr)
-      : host_(host), challenge_(std::move(challenge)) {}
+  Reconciler(Host& host, SyncLoop& loop, LossListener on_loss = {});
 
-  // Guests that are busy are left for a later time.
+  // Syncs until the registry has acted on the inventory. No inventory is sent before this,
+  // so call it once the last agent's migrations have been taken up, and before the loop runs.
   Status reconcile();
-  // Reconciles when that is due. Call it whenever etcd has taken a sign of life.
-  void attend();
-  // Owners may have changed, so for a while every `attend` compares them. Any thread may call it.
-  void alert() { alerted_ = true; }
-  // The first half of `reconcile`. It is for an agent without the host's name too. That one cannot
-  // act on all that it sees, so its look is partial, and is not noted as the last.
-  enum class Look { kFull, kPartial };
-  Status end_deleted(Look look = Look::kFull);
-  // From then on, tombstones that may be for an earlier machine of this name are left to that.
-  Status note_inheritance();
+  // Has the registry hear of any change, so that the next command finds it there. It waits only a
+  // moment. Any thread may call it.
+  void flush();
 
  private:
-  Status clear(const std::vector<VmId>& tombstones);
-  Status reinstate_forgotten();
-  // Those of `records` that the registry does not have on this host, or has with another epoch.
-  Result<std::vector<records::Vm>> unlisted(std::vector<records::Vm> records) const;
-  Status quarantine_superseded(std::vector<records::Vm>& records,
-                               std::vector<records::Vm>& doubtful);
-  Status reinstate(const std::vector<records::Vm>& records);
-  bool is_migrating() const;
+  void fill(calls::Sync& request);
+  void hear(const calls::Sync& sent, const calls::Synced& answer);
+  void take_note(const calls::Inventory& sent, const calls::Synced& answer) REQUIRES(host_lock);
 
   Host& host_;
-  const Challenge challenge_;
-  Instant last_call_{};
-  Instant next_look_{};
-  Instant watchful_until_{};
-  size_t revoked_ = 0;  // Entries in the list of revocations.
-  std::atomic<bool> alerted_ = false;
-  std::map<VmId, Instant> spent_since_;  // Tombstones that there is nothing more to do about.
-  std::set<VmId> inherited_;
+  SyncLoop& loop_;
+  const LossListener on_loss_;
+  bool begun_ = false;
+  calls::Synced last_ GUARDED_BY(host_lock);
+  bool stale_ GUARDED_BY(host_lock) = true;   // The last inventory has had no answer.
+  std::string taken_ GUARDED_BY(host_lock);   // Its copies.
+  std::string judged_ GUARDED_BY(host_lock);  // Those of the last that was acted on.
+  uint64_t inventories_ GUARDED_BY(host_lock) = 0;
+  uint64_t concluded_ GUARDED_BY(host_lock) = 0;  // The number of that one.
+  std::set<uint64_t> lost_ GUARDED_BY(host_lock);
+  std::set<std::string> unrecorded_ GUARDED_BY(host_lock);
 };
+
+// For an agent that has lost its host's name, and so gets no verdicts.
+Status end_deleted(Host& host);
 
 }  // namespace caravan

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <map>
 
 #include "agent/host/quarantine.h"
 #include "agent/host/requests.h"
@@ -24,7 +23,6 @@ Terms terms_of(const records::Migration& record) {
   return terms;
 }
 
-// A forger can find two names that have the same route, but not once one of them is given.
 bool is_between_other_hosts(const Host& host, const api::Migration& status, const Vm& vm) {
   const uint32_t route = vm.metadata().route;
   const std::string& own_end =
@@ -34,50 +32,10 @@ bool is_between_other_hosts(const Host& host, const api::Migration& status, cons
          (own_end != host.name() || route != route_of(status.source(), status.destination()));
 }
 
-// A cancel puts a source's copies in quarantine because the destination may have run the guests.
-// One that it then refuses has never run there, so that copy is current, and is the only one.
-void take_back_refused(Host& host, const records::Migration& record, const Terms& terms,
-                       const Round& round, const Guests& refused) REQUIRES(host_lock) {
-  std::map<GuestIndex, std::shared_ptr<Vm>> copies;
-  TakeBack take{round};
-  for (const GuestIndex guest : refused) {
-    const std::shared_ptr<Vm> vm = host.hypervisor.find(terms.name(guest));
-    if (!vm || !is_quarantined(*vm) || !vm->alive() || vm->metadata().standing != Standing::kLent ||
-        !vm->metadata().committed ||
-        vm->metadata().migration.str() != round_id(record.status().id(), round.number) ||
-        !is_record_of(host, record, *vm))
-      continue;
-    vm->activity = Activity::kReviving;  // No operator can revive or discard it meanwhile.
-    copies[guest] = vm;
-    take.guests.push_back(guest);
-  }
-  if (copies.empty()) return;
-  Result<Event> answered = Reachable{};
-  host.lock.unlocked([&] {
-    // Without the copies, a later agent can tell what end was reported only if that is on record.
-    const Result<MigrationEntry> whole =
-        host.registry.migration(migration_of(record.status().id()));
-    if (whole.ok() && whole->ending) answered = answer(take, host, record, terms);
-  });
-  const auto* const back = answered.ok() ? std::get_if<TakenBack>(&*answered) : nullptr;
-  for (const auto& [guest, vm] : copies) {
-    if (vm->metadata().standing != Standing::kLent) continue;
-    vm->activity = Activity::kQuarantined;
-    if (back == nullptr || !back->epochs.contains(guest)) continue;
-    spdlog::info("migration={} VM {} leaves quarantine, since {} has refused it",
-                 record.status().id(), vm->name(), terms.destination);
-    vm->metadata().epoch = back->epochs.at(guest);
-    vm->take_residence();
-    vm->leave_migration();
-  }
-}
-
 }  // namespace
 
 bool is_lent_without_leave(const Vm& vm) {
-  // A copy in quarantine may have the mark from an earlier loan, or from an older layout.
-  return vm.metadata().standing == Standing::kLent && vm.metadata().before_leave &&
-         !vm.metadata().quarantined;
+  return vm.is<copy_state::Lent>() && vm.metadata().before_leave;
 }
 
 void resume_guests_without_leave(Platform& platform, HostLock& lock, Hypervisor& hypervisor) {
@@ -151,7 +109,7 @@ Protocol Settlement<Protocol>::recover(bool leave) {
     vm->activity = Activity::kMigrating;
     vm->execution().set_expiry(kNever);
     kept.push_back(guest);
-    if (vm->was_let_run_ahead()) ahead.push_back(guest);
+    if (vm->is<copy_state::Ahead>()) ahead.push_back(guest);
     attempt = std::max<uint16_t>(attempt, vm->metadata().attempt);
   }
   quarantine_unsettled(host_, record_.status().id());
@@ -197,18 +155,17 @@ bool Settlement<Protocol>::advance() {
     if (!event.ok())
       spdlog::warn("migration={} {}", record_.status().id(), message_of(event.status()));
     locked.lock();
+    const size_t discarded = discarded_.size();
     if (event.ok()) tell(*event);
-    const auto* const read = std::get_if<protocol::Read>(&*request);
-    const auto* const listed = event.ok() ? std::get_if<Listed>(&*event) : nullptr;
-    if (finished && read != nullptr && listed != nullptr && listed->peers_word) {
-      take_back_refused(host_, record_, terms_, read->round,
-                        without(listed->peers_word->refused, with(listed->gone, listed->missing)));
-    }
+    if (discarded_.size() > discarded) return true;  // A report may be waiting for that.
     // If etcd has forgotten the migration, it can settle nothing, now or under a later agent.
     if (absl::IsDataLoss(event.status()) || absl::IsAborted(event.status())) let_go_of_copies();
     hopeless_ = !event.ok() && event.status().code() != Code::kUnavailable && !holds_copies();
     locked.unlock();
-    if (std::exchange(last_request_, request->index()) != request->index()) return true;
+    // An operator may be reviving a copy that was to leave its quarantine.
+    const bool may_repeat = finished && std::holds_alternative<TakeBack>(*request);
+    if (std::exchange(last_request_, request->index()) != request->index() && !may_repeat)
+      return true;
   }
   host_.platform.sleep(finished ? kQuarantinePollInterval : kPollInterval);
   return true;
@@ -252,7 +209,7 @@ template <typename Order>
 void Settlement<Protocol>::carry_out(const Order& order) {
   if constexpr (requires(Vm & vm) { obey(order, vm, host_.hypervisor); }) {
     const std::shared_ptr<Vm> vm = copy_of(order.guest);
-    if (!vm || (vm->observer != this && !std::same_as<Order, Discard>)) return;
+    if (!vm || (vm->observer != this && !In<Order, Discard, Reinstate>)) return;
     obey(order, *vm, host_.hypervisor);
     if constexpr (std::same_as<Order, Resume>) vm->leave_migration();
     if (std::same_as<Order, Discard> && vm->metadata().standing == Standing::kGone)

@@ -1,15 +1,23 @@
 #include "agent/host/template_image.h"
 
-#include <fmt/format.h>
-#include <openssl/evp.h>
-
 #include <algorithm>
 
 #include "base/random.h"
+#include "base/sha256/sha256.h"
 #include "migration/transfer/message.h"
 
 namespace caravan {
 namespace {
+
+// A group that brought part of a template may have left holes for the rest (transfer/layout.h).
+std::optional<FrameId> hole_for(const TemplateIndex::Entry& partial, uint32_t page) {
+  constexpr uint32_t kFarthest = 32;
+  for (uint32_t back = 1; back <= std::min(page, kFarthest); ++back) {
+    const FrameId frame = partial.frames[PageNumber{page - back}];
+    if (frame != kZeroFrame) return FrameId{raw(frame) + back};
+  }
+  return std::nullopt;
+}
 
 bool holds(const Host& host, FrameId frame, std::span<const std::byte> bytes) {
   return std::memcmp(host.store().arena().read(frame).data(), bytes.data(), kPageBytes) == 0;
@@ -28,7 +36,8 @@ std::optional<FrameId> pin_page(const Host& host, const TemplateIdentity& known,
     frames.add(frame);
     return kZeroFrame;
   }
-  return frames.add_new(reservation);
+  return frames.add_new(reservation,
+                        here != nullptr ? hole_for(*here, frames.size()) : std::nullopt);
 }
 
 void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::string& slice) {
@@ -41,7 +50,13 @@ void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::
 
 }  // namespace
 
+std::optional<disk::Base> disk_of(const TemplateHeader& header) {
+  if (header.disk_digest().empty()) return std::nullopt;
+  return disk::Base{header.disk_digest(), header.disk_bytes()};
+}
+
 Status check_header(const TemplateHeader& header) {
+  if (const std::optional<disk::Base> base = disk_of(header)) RETURN_IF_ERROR(base->check());
   RETURN_IF_ERROR(check_name("template", header.name()));
   if (header.pages() == 0 || header.pages() > kMaxGuestPages) {
     return invalid("a template has 1 to {} pages, not {}", kMaxGuestPages, header.pages());
@@ -52,48 +67,34 @@ Status check_header(const TemplateHeader& header) {
   return ok();
 }
 
-class TemplateImage::Sha256 {
- public:
-  Sha256() { CHECK(EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1); }
-  void add(std::span<const std::byte> bytes) {
-    EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size());
-  }
-  std::string finish() {
-    std::array<unsigned char, TemplateIdentity::kDigestBytes / 2> digest{};
-    EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr);
-    return fmt::format("{:02x}", fmt::join(digest, ""));
-  }
-
- private:
-  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context_{EVP_MD_CTX_new(),
-                                                                   EVP_MD_CTX_free};
-};
-
 TemplateImage::TemplateImage(TemplateHeader header, Reader read)
-    : header_(std::move(header)), read_(std::move(read)), digest_(std::make_unique<Sha256>()) {}
+    : header_(std::move(header)), read_(std::move(read)) {}
 
-TemplateImage::~TemplateImage() = default;
-
-Result<std::span<const std::byte>> TemplateImage::next() {
-  slice_.resize(std::min<uint64_t>(kSlicePages, header_.pages() - page_) * kPageBytes);
+Result<std::span<const std::byte>> TemplateImage::next(std::string& buffer) {
+  buffer.resize(std::min<uint64_t>(kSlicePages, header_.pages() - page_) * kPageBytes);
   if (header_.has_generated()) {
-    generate(header_.generated(), page_, slice_);
+    generate(header_.generated(), page_, buffer);
   } else {
-    RETURN_IF_ERROR(read_(page_, slice_));
+    RETURN_IF_ERROR(read_(page_, buffer));
   }
-  const std::span<const std::byte> bytes = std::as_bytes(std::span(slice_));
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(buffer));
   if (bytes.empty() || bytes.size() % kPageBytes != 0 ||
       page_ + bytes.size() / kPageBytes > header_.pages()) {
     return invalid("a template's bytes must come in whole pages, {} in all", header_.pages());
   }
-  digest_->add(bytes);
   page_ += bytes.size() / kPageBytes;
   return bytes;
 }
 
-Result<std::string> TemplateImage::digest() {
-  while (page_ < header_.pages()) RETURN_IF_ERROR(next().status());
-  return digest_->finish();
+Result<std::string> TemplateImage::digest(const std::function<Status()>& after_each_slice) {
+  CHECK(page_ == 0);
+  Sha256 digest;
+  for (std::string buffer; page_ < header_.pages();) {
+    ASSIGN_OR_RETURN(const std::span<const std::byte> bytes, next(buffer));
+    digest.add(bytes);
+    RETURN_IF_ERROR(after_each_slice());
+  }
+  return digest.finish();
 }
 
 void read_frames(const Host& host, std::span<const FrameId> frames, std::string& slice) {
@@ -121,39 +122,30 @@ void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) {
   }
 }
 
-Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
-                       Pins& frames) {
+std::optional<std::vector<FrameId>> pin_pages(Host& host, const TemplateIdentity& known,
+                                              std::span<const std::byte> pages, Pins& frames) {
   Reservation unreserved(host.store());
-  while (frames.size() < known.pages) {
-    Result<std::span<const std::byte>> bytes;
-    host.lock.unlocked([&] { bytes = image.next(); });
-    RETURN_IF_ERROR(bytes.status());
-
-    std::vector<FrameId> to_fill(bytes->size() / kPageBytes);
-    for (size_t i = 0; i < to_fill.size(); ++i) {
-      const std::optional<FrameId> fresh =
-          pin_page(host, known, bytes->subspan(i * kPageBytes, kPageBytes), frames, unreserved);
-      if (!fresh) {
-        frames.drop(frames.size());
-        return host.out_of_memory(fmt::format("template {}", known.name), known.pages);
-      }
-      to_fill[i] = *fresh;
-    }
-    host.lock.unlocked([&] { host.store().arena().copy_in(to_fill, *bytes); });
+  std::vector<FrameId> to_fill(pages.size() / kPageBytes);
+  host.hypervisor.expend_for(to_fill.size());
+  for (size_t i = 0; i < to_fill.size(); ++i) {
+    const std::optional<FrameId> fresh =
+        pin_page(host, known, pages.subspan(i * kPageBytes, kPageBytes), frames, unreserved);
+    if (!fresh) return std::nullopt;
+    to_fill[i] = *fresh;
   }
-  return ok();
+  return to_fill;
 }
 
 Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames) {
   const FramesLocked locked(host.store());
   TemplateIndex& index = host.store().templates();
   const std::optional<TemplateSlot> slot = index.open(identity);
-  if (!slot) {
+  if (slot && index.held(*slot)) return ok();
+  if (!slot || index.count_held() >= TemplateIndex::kMaxHeld) {
     return error(Code::kResourceExhausted,
                  "host {} has {} templates, which is the most; delete one", host.name(),
-                 TemplateIndex::kMaxTemplates);
+                 slot ? TemplateIndex::kMaxHeld : TemplateIndex::kMaxTemplates);
   }
-  if (index.held(*slot)) return ok();
   const TemplateIndex::Entry& entry = index.entries().at(*slot);
   for (uint32_t page = 0; page < identity.pages; ++page) {
     const FrameId indexed = entry.frames[PageNumber{page}];

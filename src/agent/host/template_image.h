@@ -3,11 +3,11 @@
 // A template's bytes on their way from a client, a recipe, a file or a peer into a host's frames.
 
 #include <functional>
-#include <memory>
 #include <span>
 #include <string>
 
 #include "agent/host/host.h"
+#include "hypervisor/disk/base.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {
@@ -15,8 +15,9 @@ namespace caravan {
 using TemplateHeader = api::TemplatePiece::Header;
 
 Status check_header(const TemplateHeader& header);
+std::optional<disk::Base> disk_of(const TemplateHeader& header);
 
-// Gives the bytes a slice at a time, and takes their digest as it goes. Use it without the lock.
+// Gives the bytes a slice at a time. Use it without the lock.
 class TemplateImage {
  public:
   static constexpr uint32_t kSlicePages = 256;
@@ -25,19 +26,16 @@ class TemplateImage {
 
   // `read` is not called for a template that is generated.
   TemplateImage(TemplateHeader header, Reader read);
-  ~TemplateImage();
 
-  Result<std::span<const std::byte>> next();
-  // Reads whatever is left first. Call it once.
-  Result<std::string> digest();
+  const TemplateHeader& header() const { return header_; }
+  // Reads the next slice into `buffer`.
+  Result<std::span<const std::byte>> next(std::string& buffer);
+  // Reads all of it instead. Call it once.
+  Result<std::string> digest(const std::function<Status()>& after_each_slice = ok);
 
  private:
-  class Sha256;
-
   const TemplateHeader header_;
   const Reader read_;
-  const std::unique_ptr<Sha256> digest_;
-  std::string slice_;
   uint32_t page_ = 0;
 };
 
@@ -47,14 +45,24 @@ TemplateImage template_image_of(const Host& host, std::span<const FrameId> frame
 
 // These need the lock.
 
+// Gives what `work` does, and releases the lock meanwhile.
+template <typename Work>
+auto without_lock(Host& host, Work work) REQUIRES(host_lock) {
+  std::invoke_result_t<Work> result;
+  host.lock.unlocked([&] { result = work(); });
+  return result;
+}
+
 // Pins the frame that the host has for each page, or else the zero frame. It yields meanwhile.
 void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) REQUIRES(host_lock);
 
-// Pins a frame for each page, in order, and releases the lock for each slice. Frames of `known`
-// that are here already are used again if their bytes are right: for those that came with a
-// migration, there is only a peer's word.
-Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
-                       Pins& frames) REQUIRES(host_lock);
+// Pins a frame for each of the template's next pages. Those of `known` that are here already are
+// used again if their bytes are right: for those that came with a migration, there is only a peer's
+// word. Returns the frame that each page has yet to be copied to, or else the zero frame; or
+// nothing, if the host is full.
+std::optional<std::vector<FrameId>> pin_pages(Host& host, const TemplateIdentity& known,
+                                              std::span<const std::byte> pages, Pins& frames)
+    REQUIRES(host_lock);
 // Makes those frames a held template, unless it is one already.
 Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames)
     REQUIRES(host_lock);

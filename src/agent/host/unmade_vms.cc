@@ -21,10 +21,10 @@ Result<std::string> write_note(Folder& folder, const std::vector<records::Vm>& r
 
 Status obey_note(Host& host, const std::string& note) {
   const size_t count = parse_number<size_t>(note.substr(note.find('.') + 1)).value_or(0);
-  if (count == 0 || count > Registry::kMaxGroup) return invalid("{} is not a note", note);
+  if (count == 0 || count > kMaxGroup) return invalid("{} is not a note", note);
   std::vector<uint64_t> uids(count);
   RETURN_IF_ERROR(host.unmade->read(note, 0, std::as_writable_bytes(std::span(uids))));
-  ASSIGN_OR_RETURN(std::vector<records::Vm> records, host.registry.vms_on(host.name()));
+  ASSIGN_OR_RETURN(std::vector<records::Vm> records, host.registry.own_vms());
   std::erase_if(records,
                 [&](const records::Vm& vm) { return std::ranges::count(uids, vm.uid()) == 0; });
   RETURN_IF_ERROR(host.registry.remove_vms(records));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/host/unmade_vms.h"
+#include "agent/host/vm_disks.h"
 #include "agent/host/vms.h"
 #include "base/random.h"
 
@@ -20,20 +21,31 @@ class VmBatch {
     if (!vms_.empty()) wait_for_frames(host_);
   }
 
-  Result<std::vector<records::Vm>> make() REQUIRES(host_lock) {
+  Result<std::vector<records::Vm>> make(const std::function<bool()>& called_off)
+      REQUIRES(host_lock) {
     RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
     const GuestMemory& first = vms_.front()->memory();
+    if (!request_.has_clone_of()) {
+      RETURN_IF_ERROR(check_sharable(first, "template " + request_.template_name()));
+      RETURN_IF_ERROR(give_disk(nullptr));
+    }
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
-      RETURN_IF_ERROR(add(first.pages(), [&](PageNumber page) { return first.identify(page); }));
+      RETURN_IF_ERROR(
+          add(first.memory_pages(), [&](PageNumber page) { return first.identify(page); }));
+      RETURN_IF_ERROR(vms_.back()->execution().inherit(vms_.front()->execution()));
+      RETURN_IF_ERROR(give_disk(vms_.front().get()));
     }
     RETURN_IF_ERROR(merge_pages());
-    RETURN_IF_ERROR(prepare());
+    RETURN_IF_ERROR(prepare(called_off));
+    for (const auto& vm : vms_) {
+      if (vm->disk() != nullptr) RETURN_IF_ERROR(host_.disks->make_lasting(*vm));
+    }
     std::vector<records::Vm> records;
     for (const auto& vm : vms_) records.push_back(host_.record_of(*vm));
     RETURN_IF_ERROR(record_owners(records));
     for (const auto& vm : vms_) {
       vm->set_paused(request_.paused());
-      vm->metadata().standing = Standing::kResident;  // From here on the next agent would run it.
+      vm->become(copy_state::Resident{});  // From here on the next agent would run it.
       vm->execution().enter_service();
       vm->activity = Activity::kNone;
     }
@@ -42,18 +54,28 @@ class VmBatch {
   }
 
  private:
+  static Status check_sharable(const GuestMemory& memory, const std::string& origin) {
+    const Status fits = memory.check_sharable();
+    return fits.ok()
+               ? ok()
+               : error(fits.code(), "no VM can be made from {}: {}", origin, message_of(fits));
+  }
+
   // Adds the next VM, with each page sharing the frame that `origin` gives.
   Status add(uint32_t pages, absl::FunctionRef<Result<FrameId>(PageNumber)> origin)
       REQUIRES(host_lock) {
     const api::CreateVmsRequest::Guest& guest = request_.guests(static_cast<int>(vms_.size()));
+    ASSIGN_OR_RETURN(const FrameId last, origin(PageNumber{pages - 1}));
+    const bool is_default =
+        (guest.boot().empty() || guest.boot_is_default()) && guest.merged_pages().empty();
+    ASSIGN_OR_RETURN(const std::string boot, host_.hypervisor.backend().boot_for(
+                                                 host_.store().arena().read(last),
+                                                 {guest.boot(), is_default, guest.init(), pages}));
     ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
                      host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
-                                              Epoch{1}, pages, guest.boot(), Standing::kCreating}));
+                                              Epoch{1}, pages, boot, Standing::kCreating}));
     vm->activity = Activity::kCreating;
-    if (host_.security) {
-      vm->provenance().secret =
-          fmt::format("{:016x}{:016x}", host_.platform.fresh_seed(), host_.platform.fresh_seed());
-    }
+    vm->provenance().template_name = template_name_;
     vms_.push_back(vm);
     for (uint32_t page = 0; page < pages; ++page) {
       if (page % kSliceEntries == 0) host_.lock.yield();
@@ -61,6 +83,13 @@ class VmBatch {
       vm->memory().map(PageNumber{page}, frame);
     }
     return ok();
+  }
+
+  // To the newest, if it is of a kind that has one.
+  Status give_disk(const Vm* origin, const std::function<Status()>& progress = ok)
+      REQUIRES(host_lock) {
+    return vms_.back()->disk() != nullptr ? host_.disks->provide(vms_.back(), origin, progress)
+                                          : ok();
   }
 
   Status map_template() REQUIRES(host_lock) {
@@ -84,6 +113,11 @@ class VmBatch {
   Status fork_parent() REQUIRES(host_lock) {
     return with_vm_stopped(
         host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) REQUIRES(host_lock) {
+          template_name_ = parent.provenance().template_name.str();
+          GuestMemory& memory = parent.memory();
+          if (MemoryWatcher* const watcher = parent.instance().memory().watcher) watcher->forking();
+          memory.settle();
+          RETURN_IF_ERROR(check_sharable(memory, "VM " + parent.name()));
           Instant lapses_at = prolong_stop(host_, parent);
           const auto renew = [&]() REQUIRES(host_lock) {
             if (host_.lock.now() >= lapses_at || !parent.stopped()) {
@@ -94,10 +128,16 @@ class VmBatch {
             return ok();
           };
           const auto share = [&](PageNumber page) REQUIRES(host_lock) -> Result<FrameId> {
-            if (raw(page) % kSliceEntries == 0) RETURN_IF_ERROR(renew());
-            return parent.memory().share(page);
+            if (raw(page) % kSliceEntries == 0) {
+              RETURN_IF_ERROR(renew());
+              RETURN_IF_ERROR(
+                  memory.gather(page, std::min(kSliceEntries, memory.memory_pages() - raw(page))));
+            }
+            return memory.share(page);
           };
-          RETURN_IF_ERROR(add(parent.memory().pages(), share));
+          RETURN_IF_ERROR(add(memory.memory_pages(), share));
+          RETURN_IF_ERROR(vms_.back()->execution().inherit(parent.execution()));
+          RETURN_IF_ERROR(give_disk(&parent, renew));
           return renew();
         });
   }
@@ -107,6 +147,7 @@ class VmBatch {
     const GuestMemory& origin = vms_.front()->memory();
     const Arena& arena = host_.store().arena();
     Reservation reservation(host_.store());
+    host_.hypervisor.expend_for(wanted.frames());
     if (!reservation.grow_to(wanted.frames()))
       return host_.out_of_memory("the merged pages", wanted.frames());
     Pins pool(host_.store());
@@ -119,7 +160,7 @@ class VmBatch {
       if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames());
       const MutablePageView frame = arena.write(*fresh);
       const FrameId model =
-          origin.identify(static_cast<PageNumber>(to_range(seed, origin.pages())));
+          origin.identify(static_cast<PageNumber>(to_range(seed, origin.memory_pages())));
       host_.lock.unlocked([&] {
         if (wanted.from_origin()) {
           copy_page(arena.read(model), frame.data());
@@ -132,7 +173,7 @@ class VmBatch {
     for (size_t i = 0; const api::CreateVmsRequest::Guest& guest : request_.guests()) {
       GuestMemory& memory = vms_[i++]->memory();
       for (int n = 0; n < guest.merged_pages_size(); ++n) {
-        if (n >= guest.merged_frames_size() || guest.merged_pages(n) >= memory.pages() ||
+        if (n >= guest.merged_frames_size() || guest.merged_pages(n) >= memory.memory_pages() ||
             guest.merged_frames(n) >= pool.size()) {
           return invalid("a merged page of {} is outside its memory or the pool", guest.name());
         }
@@ -143,26 +184,29 @@ class VmBatch {
     return ok();
   }
 
-  Status prepare() REQUIRES(host_lock) {
+  Status prepare(const std::function<bool()>& called_off) REQUIRES(host_lock) {
     for (const auto& vm : vms_) {
       RETURN_IF_ERROR(host_.hypervisor.launch(vm));
       vm->start();
     }
     const auto failed = [](const auto& vm) { return !vm->alive() || vm->waiting_for_memory(); };
     const auto prepared = [](const auto& vm) { return vm->execution().prepared(); };
-    if (!host_.lock.wait_until(
-            [&] {
-              return std::ranges::any_of(vms_, failed) || std::ranges::all_of(vms_, prepared);
-            },
-            1h)) {
-      return error(Code::kDeadlineExceeded, "the VMs have not finished preparing after an hour");
+    const auto over = [&] {
+      return std::ranges::any_of(vms_, failed) || std::ranges::all_of(vms_, prepared);
+    };
+    // Until then they can be neither deleted nor drained, so they go if their caller does.
+    for (const Instant until = host_.lock.now() + 1h; !host_.lock.wait_until(over, 1s);) {
+      if (called_off && called_off()) return error(Code::kCancelled, "its caller has gone");
+      if (host_.lock.now() > until)
+        return error(Code::kAborted, "the VMs have not finished preparing after an hour");
     }
     const auto failure = std::ranges::find_if(vms_, failed);
     if (failure == vms_.end()) return ok();
     if ((*failure)->alive())
       return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0);
-    return error(Code::kInternal, "VM {} exited as it started; see {}", (*failure)->name(),
-                 host_.guest_log.string());
+    const std::string why = (*failure)->execution().last_words();
+    return error(Code::kInternal, "VM {} exited as it started{}{}; see {}", (*failure)->name(),
+                 why.empty() ? "" : ": ", why, host_.guest_log.string());
   }
 
   Status record_owners(const std::vector<records::Vm>& records) {
@@ -171,7 +215,7 @@ class VmBatch {
       // A drain that ended before these VMs were there to be seen has left the host cordoned.
       added = host_.check_open();
       if (!added.ok()) return;
-      added = host_.registry.add_vms(host_.self, records);
+      added = host_.registry.add_vms(records);
       if (added.code() != Code::kUnavailable && added.code() != Code::kAborted) return;
       if (const Status taken = take_back_records(host_, records); !taken.ok()) {
         added = error(Code::kUnavailable,
@@ -184,19 +228,20 @@ class VmBatch {
 
   Host& host_;
   const api::CreateVmsRequest& request_;
+  std::string template_name_ = request_.template_name();
   std::vector<std::shared_ptr<Vm>> vms_;
 };
 
 }  // namespace
 
-Result<std::vector<records::Vm>> create_vms(Host& host, const api::CreateVmsRequest& request) {
-  if (request.guests().empty() || std::cmp_greater(request.guests_size(), Registry::kMaxGroup)) {
-    return invalid("1 to {} VMs can be made at a time, not {}", Registry::kMaxGroup,
-                   request.guests_size());
+Result<std::vector<records::Vm>> create_vms(Host& host, const api::CreateVmsRequest& request,
+                                            const std::function<bool()>& called_off) {
+  if (request.guests().empty() || std::cmp_greater(request.guests_size(), kMaxGroup)) {
+    return invalid("1 to {} VMs can be made at a time, not {}", kMaxGroup, request.guests_size());
   }
   RETURN_IF_ERROR(host.check_open());
   const Locked locked(host.lock);
-  return VmBatch(host, request).make();
+  return VmBatch(host, request).make(called_off);
 }
 
 }  // namespace caravan

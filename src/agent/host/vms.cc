@@ -4,15 +4,11 @@
 #include <endian.h>
 
 #include <algorithm>
-#include <future>
 #include <list>
 #include <set>
 #include <vector>
 
-#include "agent/host/trails.h"
-#include "base/threads.h"
-#include "base/units.h"
-#include "registry/access.h"
+#include "base/batches.h"
 #include "registry/deletion.h"
 
 namespace caravan {
@@ -20,37 +16,30 @@ namespace {
 
 // A guest pauses within milliseconds, unless its process has been frozen.
 constexpr Duration kStopLimit = 5s;
-// How long a running guest stays stopped for a reader that takes nothing, such as a pager.
-constexpr Duration kReaderPatience = 3s;
-// And for the whole of a dump, or for an agent that has died or is frozen.
+// How long a running guest stays stopped for an agent that has died or is frozen.
 constexpr Duration kLongestStop = 5s;
+
+// A guest that has a disk flushes it as it stops, which can take longer than a stop lasts.
+void wait_for_flushes(Host& host, const std::vector<std::shared_ptr<Vm>>& vms) REQUIRES(host_lock) {
+  using enum Execution::RunState;
+  const auto flushed = [&] {
+    return std::ranges::none_of(vms, [](const auto& vm) {
+      return vm->disk() != nullptr && vm->alive() && vm->execution().run_state() == kPausing;
+    });
+  };
+  for (const Instant until = host.lock.now() + 20s; !flushed() && host.lock.now() < until;) {
+    host.lock.wait_until(flushed, 1s);
+    for (const auto& vm : vms) {
+      if (vm->execution().run_state() != kRunning && vm->observer == nullptr)
+        prolong_stop(host, *vm);
+    }
+  }
+}
 
 Status wait_until_stopped(Host& host, const Vm& vm) REQUIRES(host_lock) {
   if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
-  return error(Code::kDeadlineExceeded, "VM {} does not stop: its process has died or is frozen",
+  return error(Code::kFailedPrecondition, "VM {} does not stop: its process has died or is frozen",
                vm.name());
-}
-
-Status check_written(bool written) {
-  return written ? ok() : error(Code::kCancelled, "the reader went away");
-}
-
-Status stream_pages(Host& host, const GuestMemory& memory,
-                    absl::FunctionRef<Status(api::Chunk)> write) REQUIRES(host_lock) {
-  constexpr uint32_t kChunkPages = 256;
-  Status written;
-  for (uint32_t next = 0; next < memory.pages() && written.ok();) {
-    std::vector<PageNumber> pages(std::min(kChunkPages, memory.pages() - next));
-    for (PageNumber& page : pages) page = PageNumber{next++};
-    const std::unique_ptr<PageReader> reader = memory.read(pages);
-    host.lock.unlocked([&] {
-      api::Chunk chunk;
-      chunk.mutable_data()->resize(pages.size() * kPageBytes);
-      reader->copy_to(std::as_writable_bytes(std::span(*chunk.mutable_data())));
-      written = write(std::move(chunk));
-    });
-  }
-  return written;
 }
 
 bool is_meant(const api::VmOrder& order, const std::string& name, uint64_t uid) {
@@ -71,6 +60,7 @@ Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrde
   for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
     ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
     if (!is_meant(order, name, raw(vms.back()->metadata().id))) return namesake(host, name);
+    RETURN_IF_ERROR(Host::check_on(*vms.back()));
   }
   return vms;
 }
@@ -102,7 +92,9 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
       if (order.if_present()) continue;
       return namesake(host, name);
     }
-    if (alive.ok()) {
+    if (alive.ok() && (*alive)->saved && (*alive)->idle()) {
+      doomed.vms.push_back(*alive);
+    } else if (alive.ok()) {
       ASSIGN_OR_RETURN(doomed.vms.emplace_back(), host.idle(name));
     }
     doomed.records.push_back(record);
@@ -112,11 +104,11 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
 
 // A VM that is not here need not be lost. It may have left, or its destination may yet commit, and
 // only the write can tell.
-Status tombstone(Registry& registry, const Doomed& doomed) {
+Status tombstone(HostRegistry& registry, const Doomed& doomed) {
   if (doomed.vms.size() == doomed.records.size()) return registry.tombstone_vms(doomed.records);
   Code refusal = Code::kFailedPrecondition;
-  for (const auto some : batches_of(std::span(doomed.records), Registry::kMaxGroup)) {
-    ASSIGN_OR_RETURN(const bool written, registry.tombstone_unless_moving(some, {}, {}, {}));
+  for (const auto some : batches_of(std::span(doomed.records), kMaxGroup)) {
+    ASSIGN_OR_RETURN(const bool written, registry.tombstone_unless_moved(some));
     if (!written) return error(refusal, "a VM that was to be deleted has just moved; try again");
     refusal = Code::kUnavailable;  // Some have gone by now.
   }
@@ -143,10 +135,12 @@ Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
       },
       1min);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.idle(name));
+  RETURN_IF_ERROR(Host::check_on(*vm));
   vm->activity = activity;
   const absl::Cleanup done = [&] { vm->activity = Activity::kNone; };
   const Vm::Stop stop(*vm);
   prolong_stop(host, *vm);
+  wait_for_flushes(host, {vm});
   RETURN_IF_ERROR(wait_until_stopped(host, *vm));
   return work(*vm);
 }
@@ -171,6 +165,7 @@ Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused) {
       stops.emplace_back(*vm);
       prolong_stop(host, *vm);
     }
+    wait_for_flushes(host, vms);
     constexpr Duration kBeforeStopsLapse = kLongestStop - 500ms;
     host.lock.wait_until([&] { return std::ranges::all_of(vms, &Vm::inert); }, kBeforeStopsLapse);
     for (const auto& vm : vms) {
@@ -190,6 +185,7 @@ Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused) {
     if (orders.size() == kRemembered) orders.erase(orders.begin());
     orders.push_back({order.id(), vm->paused()});
     vm->set_paused(paused);
+    if (paused) vm->memory().settle();  // Or else it would seem to share pages that it has written.
   }
   return ok();
 }
@@ -217,7 +213,7 @@ Status PauseOrders::undo(Host& host, const api::VmOrder& order) {
 }
 
 Status check_deletion(Host& host, const api::Names& names) {
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.own_vms());
   api::VmOrder order;
   *order.mutable_names() = names.names();
   const Locked locked(host.lock);
@@ -227,14 +223,13 @@ Status check_deletion(Host& host, const api::Names& names) {
     const auto recorded = std::ranges::find(owned, vm.name(), &records::Vm::name);
     if (recorded == owned.end() || recorded->uid() == vm.uid()) continue;
     return error(Code::kFailedPrecondition,
-                 "etcd has the record of an earlier VM named {}; try again in half a minute",
-                 vm.name());
+                 "etcd has the record of an earlier VM named {}; try again in a moment", vm.name());
   }
   return ok();
 }
 
 Status delete_vms(Host& host, const api::VmOrder& order) {
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.own_vms());
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const Doomed doomed, find_doomed(host, order, owned));
   const std::vector<std::shared_ptr<Vm>>& vms = doomed.vms;
@@ -248,45 +243,15 @@ Status delete_vms(Host& host, const api::VmOrder& order) {
     vm->activity = Activity::kNone;
     if (removed.ok()) host.hypervisor.destroy(*vm);
   }
-  if (removed.ok() && host.trails != nullptr) host.trails->note_deletions(doomed.records);
+  if (removed.ok()) {
+    for (const records::Vm& record : doomed.records) host.ended.insert(record.uid());
+  }
   wait_for_frames(host);
   return removed;
 }
 
-Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
-  // A write cannot be timed out. One that is given up is waited for here, after the guest has gone
-  // on.
-  std::optional<Task> writing;
-  const Locked locked(host.lock);
-
-  return with_vm_stopped(host, name, Activity::kDumping, [&](const Vm& vm) REQUIRES(host_lock) {
-    const Instant deadline = prolong_stop(host, vm);
-    const auto incomplete = [&](const std::string& why) {
-      return error(Code::kAborted,
-                   "the dump is incomplete: {0}, so VM {1} runs again; dump it to a file, or run "
-                   "`caravan vm pause {1}` first",
-                   why, name);
-    };
-    const auto too_long = [&] {
-      return incomplete(fmt::format("it took more than {}", format_duration(kLongestStop)));
-    };
-    const auto send = [&](api::Chunk chunk) {
-      // The guest goes on by itself, so this is what shows that the chunk is of one moment.
-      const Duration left = deadline - host.lock.now();
-      if (left <= 0s || !vm.stopped()) return too_long();
-      const auto call = std::make_shared<std::packaged_task<bool()>>(
-          [&write, chunk = std::move(chunk)] { return write(chunk); });
-      std::future<bool> written = call->get_future();
-      writing.emplace([call] { (*call)(); });
-      if (deadline == kNever ||
-          written.wait_for(std::min(left, kReaderPatience)) == std::future_status::ready)
-        return check_written(written.get());
-      if (left < kReaderPatience) return too_long();
-      return incomplete(
-          fmt::format("its reader took nothing for {}", format_duration(kReaderPatience)));
-    };
-    return stream_pages(host, vm.memory(), send);
-  });
+Status check_written(bool written) {
+  return written ? ok() : error(Code::kCancelled, "the reader went away");
 }
 
 Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write) {
@@ -294,12 +259,12 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
   bool written = true;
-  for (uint32_t next = 0; next < vm->memory().pages() && written;) {
+  for (uint32_t next = 0; next < vm->memory().ram_pages() && written;) {
     if (vm->metadata().standing == Standing::kGone)
       return error(Code::kAborted, "the page map is incomplete: VM {} has left {}", name,
                    host.name());
-    if (vm->observer != nullptr) return host.idle(name).status();
-    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().pages() - next));
+    if (vm->observer != nullptr || vm->saved) return host.idle(name).status();
+    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().ram_pages() - next));
     for (uint64_t& number : numbers)
       number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));
     host.lock.unlocked([&] {

@@ -37,8 +37,7 @@ Status delete_vms(Host& host, const api::VmOrder& order);
 
 // `write` returns false if the reader has gone.
 using ChunkWriter = std::function<bool(const api::Chunk&)>;
-// Stops the guest meanwhile, so it gives up on a reader that dawdles, unless the guest is paused.
-Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write);
+Status check_written(bool written);
 Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write);
 
 // Within `with_vm_stopped`: gives the stop a few seconds from now, and returns when it lapses.

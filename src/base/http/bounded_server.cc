@@ -104,9 +104,23 @@ class BoundedServer final : public httplib::Server {
  public:
   BoundedServer() {
     new_task_queue = [] { return new BoundedQueue; };
+    warm_up();
   }
 
  private:
+  // The library makes its static tables at its first request. The thread sanitizer cannot see their
+  // guards, so that request comes before there are threads.
+  void warm_up() {
+    constexpr std::string_view kRequest = "GET / HTTP/1.1\r\n\r\n";
+    std::array<int, 2> ends{};
+    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return;
+    const Fd client(ends[0]);
+    Connection connection(ends[1]);
+    bool closed = false;
+    if (::send(client.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL) > 0)
+      process_request(connection, /*close_connection=*/true, closed, nullptr);
+  }
+
   bool process_and_close_socket(socket_t socket) override {
     Connection connection(socket);
     bool closed = false;

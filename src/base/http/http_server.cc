@@ -96,9 +96,9 @@ Result<HttpReply> HttpServer::answer(const httplib::Request& request) const {
 }
 
 bool HttpServer::knows_name(const std::string& host_header) const {
-  const std::string name = host_header.substr(0, host_header.find(':'));
+  const std::string name = host_header.substr(0, host_header.find(':', host_header.rfind(']') + 1));
   const auto is = [&](const std::string& known) { return absl::EqualsIgnoreCase(name, known); };
-  return Endpoint::parse(name + ":0").ok() || is("localhost") || std::ranges::any_of(names_, is);
+  return Endpoint::parse_ip(name).ok() || is("localhost") || std::ranges::any_of(names_, is);
 }
 
 }  // namespace caravan

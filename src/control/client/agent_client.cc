@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/ids.h"
 #include "base/units.h"
+#include "control/client/release.h"
 #include "control/client/unsettled.h"
 #include "registry/deletion.h"
 #include "registry/validation.h"
@@ -11,6 +13,11 @@
 
 namespace caravan {
 namespace {
+
+// What a call is taken to go through, where only the agent knows. A walk reads the page tables of a
+// large host, and the making of VMs or templates writes or fetches their memory.
+constexpr uint64_t kWalkBytes = 2 * kGiB;
+constexpr uint64_t kMakingBytes = 32 * kGiB;
 
 // A host's words reach the operator's terminal directly, as well as through etcd. An enum's value
 // that we lack is let through, since the agent may be newer than we are.
@@ -76,20 +83,33 @@ Result<api::Census> checked(Result<api::Census> census, const std::string& host)
 }
 
 // Stops quietly when the agent hangs up, because the call's status will say why.
-Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to) {
+Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to,
+              Watchdog& watchdog) {
   while (true) {
     api::TemplatePiece piece;
     ASSIGN_OR_RETURN(*piece.mutable_data(), pages());
-    if (piece.data().empty() || !to.Write(piece)) return ok();
+    if (piece.data().empty() || !watchdog.await([&] { return to.Write(piece); })) return ok();
+  }
+}
+
+Status upload(const disk::ChunkSource& disk, grpc::ClientWriter<api::TemplatePiece>& to,
+              Watchdog& watchdog) {
+  while (true) {
+    ASSIGN_OR_RETURN(const disk::Chunk chunk, disk());
+    api::TemplatePiece piece;
+    piece.mutable_disk()->set_offset(chunk.offset);
+    piece.mutable_disk()->set_data(chunk.data);
+    if (!watchdog.await([&] { return to.Write(piece); }) || chunk.data.empty()) return ok();
   }
 }
 
 }  // namespace
 
 AgentClient::AgentClient(std::string host, std::string address,
-                         std::shared_ptr<grpc::Channel> channel)
+                         std::shared_ptr<grpc::Channel> channel, std::string version)
     : host_(std::move(host)),
       address_(std::move(address)),
+      version_(std::move(version)),
       channel_(std::move(channel)),
       stub_(api::Agent::NewStub(channel_)) {}
 
@@ -117,28 +137,49 @@ Status AgentClient::ask(const Call& call) const {
   return explain(call(context));
 }
 
-// The channel's own pings end the call if the agent falls silent.
-Status AgentClient::work(const Call& call) const {
-  grpc::ClientContext context;
-  return explain(call(context));
+AgentClient AgentClient::within(Duration limit) const {
+  AgentClient hasty = *this;
+  hasty.most_ = limit;
+  return hasty;
 }
 
-Status AgentClient::order(const Call& call) const {
-  grpc::ClientContext context;
-  const grpc::Status status = call(context);
-  if (!is_silence(status) || status.error_message().starts_with("failed to connect"))
-    return explain(status);
+Status AgentClient::conclude(const grpc::Status& status, Duration limit, Effect effect) const {
+  const Status said =
+      status.error_code() == grpc::DEADLINE_EXCEEDED
+          ? error(Code::kUnavailable,
+                  "host {} has not finished its work after {}: see whether its disk hangs", host_,
+                  format_duration(limit))
+          : explain(status);
+  if (effect == Effect::kNone || !is_silence(status) ||
+      status.error_message().starts_with("failed to connect"))
+    return said;
   return error(Code::kUnavailable,
                "{}; it may have carried out the order all the same, or yet do so",
-               message_of(explain(status)));
+               message_of(said));
+}
+
+Status AgentClient::work(const Call& call, Duration limit, Effect effect) const {
+  RETURN_IF_ERROR(check_same_api(host_, version_));
+  limit = std::min(limit, most_);
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + limit);
+  return conclude(call(context), limit, effect);
+}
+
+Status AgentClient::stream(const StreamCall& call, Duration limit, Effect effect) const {
+  RETURN_IF_ERROR(check_same_api(host_, version_));
+  limit = std::min(limit, most_);
+  grpc::ClientContext context;
+  Watchdog watchdog(context, limit);
+  grpc::Status status = call(context, watchdog);
+  if (!status.ok() && watchdog.has_fired()) status = {grpc::DEADLINE_EXCEEDED, ""};
+  return conclude(status, limit, effect);
 }
 
 template <typename Request, typename Reply>
-Result<Reply> AgentClient::order(Method<Request, Reply> method, const Request& request) const {
-  Reply reply;
-  RETURN_IF_ERROR(
-      order([&](auto& context) { return (*stub_.*method)(&context, request, &reply); }));
-  return sanitized(std::move(reply));
+Result<Reply> AgentClient::order(Method<Request, Reply> method, const Request& request,
+                                 Duration limit) const {
+  return work(method, request, limit, Effect::kChange);
 }
 
 template <typename Request, typename Reply>
@@ -149,20 +190,24 @@ Result<Reply> AgentClient::ask(Method<Request, Reply> method, const Request& req
 }
 
 template <typename Request, typename Reply>
-Result<Reply> AgentClient::work(Method<Request, Reply> method, const Request& request) const {
+Result<Reply> AgentClient::work(Method<Request, Reply> method, const Request& request,
+                                Duration limit, Effect effect) const {
   Reply reply;
-  RETURN_IF_ERROR(work([&](auto& context) { return (*stub_.*method)(&context, request, &reply); }));
+  RETURN_IF_ERROR(work([&](auto& context) { return (*stub_.*method)(&context, request, &reply); },
+                       limit, effect));
   return sanitized(std::move(reply));
 }
 
 Status AgentClient::download(Download method, const std::string& name, const Sink& sink) const {
   Status taken;
-  const Status sent = work([&](grpc::ClientContext& context) {
+  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
     const auto reader = (*stub_.*method)(&context, to_request(name));
-    for (api::Chunk chunk; taken.ok() && reader->Read(&chunk);) taken = sink(chunk.data());
+    for (api::Chunk chunk; taken.ok() && watchdog.await([&] { return reader->Read(&chunk); });)
+      taken = sink(chunk.data());
     if (!taken.ok()) context.TryCancel();
-    return reader->Finish();
-  });
+    return watchdog.await([&] { return reader->Finish(); });
+  };
+  const Status sent = stream(call, allowance_for(kWalkBytes));
   return taken.ok() ? sent : taken;
 }
 
@@ -170,10 +215,6 @@ Result<api::Host> AgentClient::get_host() const { return ask(&Stub::GetHost, {})
 
 Result<AgentClient::Vms> AgentClient::list_vms(const Names& names) const {
   return to_vms(ask(&Stub::ListVms, to_request(names)));
-}
-
-Result<api::VmList> AgentClient::look_up(const Names& names) const {
-  return ask(&Stub::ListVms, to_request(names));
 }
 
 Result<api::VmList> AgentClient::find_copy(const std::string& vm) const {
@@ -196,44 +237,62 @@ Status AgentClient::sample_migration(
 }
 
 Result<api::Census> AgentClient::get_census() const {
-  return checked(work(&Stub::GetCensus, {}), host_);
+  return checked(work(&Stub::GetCensus, {}, allowance_for(kWalkBytes)), host_);
 }
 
-Result<api::HostCheck> AgentClient::check_host() const { return work(&Stub::CheckHost, {}); }
+Result<api::HostCheck> AgentClient::check_host() const {
+  return work(&Stub::CheckHost, {}, allowance_for(kWalkBytes));
+}
+
+Status AgentClient::set_deadline(const api::Deadline& deadline) const {
+  return ask(&Stub::SetDeadline, deadline).status();
+}
 
 Status AgentClient::expect_restart(bool expected) const {
   api::RestartExpectation request;
   request.set_expected(expected);
-  const Status told = ask(&Stub::ExpectRestart, request).status();
-  return absl::IsUnimplemented(told) ? ok() : told;
+  return ask(&Stub::ExpectRestart, request).status();
 }
 
 Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,
-                                                   const PageSource& pages, uint64_t id) const {
+                                                   const PageSource& pages, uint64_t id,
+                                                   const disk::ChunkSource& disk) const {
   api::Template reply;
   Status read;
-  const Status sent = order([&](grpc::ClientContext& context) {
+  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
     const auto writer = stub_->CreateTemplate(&context, &reply);
     api::TemplatePiece first;
     *first.mutable_header() = header;
     first.set_id(id);
-    if (writer->Write(first) && pages) read = upload(pages, *writer);
+    const bool open = writer->Write(first);
+    if (open && disk) read = upload(disk, *writer, watchdog);
+    if (open && pages && read.ok()) read = upload(pages, *writer, watchdog);
     if (!read.ok()) context.TryCancel();
-    writer->WritesDone();
-    return writer->Finish();
-  });
+    return watchdog.await([&] {
+      writer->WritesDone();
+      return writer->Finish();
+    });
+  };
+  const Status sent =
+      stream(call, allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
+             Effect::kChange);
   RETURN_IF_ERROR(read);
   RETURN_IF_ERROR(sent);
   return sanitized(std::move(reply));
 }
 
 Result<api::Template> AgentClient::fetch_template(const api::FetchTemplateRequest& request,
+                                                  uint64_t pages,
                                                   const std::stop_token& stop) const {
   api::Template reply;
-  RETURN_IF_ERROR(work([&](grpc::ClientContext& context) {
+  const auto call = [&](grpc::ClientContext& context) {
     const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
     return stub_->FetchTemplate(&context, request, &reply);
-  }));
+  };
+  const double half_limit = static_cast<double>(request.bandwidth_bits_per_s()) / 16;
+  const double rate =
+      half_limit > 0 ? std::min(half_limit, kSlowestLinkBytesPerS) : kSlowestLinkBytesPerS;
+  RETURN_IF_ERROR(work(call, allowance_for(pages * kPageBytes, rate)));
   return sanitized(std::move(reply));
 }
 
@@ -256,20 +315,23 @@ Result<std::vector<api::Template>> AgentClient::check_templates(const Names& nam
   });
   if (believed.empty()) return believed;
   api::TemplateList reply;
-  const Status read = work([&](grpc::ClientContext& context) {
+  uint64_t bytes = 0;
+  for (const api::Template& each : believed) bytes += each.pages() * kPageBytes;
+  const auto call = [&](grpc::ClientContext& context) {
     const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
     return stub_->CheckTemplates(&context, to_request(names), &reply);
-  });
-  if (absl::IsUnimplemented(read)) return believed;
+  };
+  const Status read = work(call, allowance_for(2 * bytes));  // A wrong file is written again.
   RETURN_IF_ERROR(read);
   const api::TemplateList checked = sanitized(std::move(reply));
   return std::vector(checked.templates().begin(), checked.templates().end());
 }
 
-Status AgentClient::delete_template(const std::string& name, bool force,
+Status AgentClient::delete_template(const std::string& name, bool force, const std::string& digest,
                                     bool only_if_unused) const {
   api::DeleteTemplateRequest request;
   request.set_only_if_unused(only_if_unused);
+  request.set_digest(digest);
   request.set_name(name);
   request.set_force(force);
   return order(&Stub::DeleteTemplate, request).status();
@@ -286,7 +348,7 @@ Result<AgentClient::Made> AgentClient::create_with_uids(
   if (request.ByteSizeLong() > kPieceBytes) {
     const std::string bytes = request.SerializeAsString();
     api::VmList reply;
-    const Status sent = order([&](grpc::ClientContext& context) {
+    const auto call = [&](grpc::ClientContext& context) {
       const auto writer = stub_->CreateVmsInPieces(&context, &reply);
       api::RequestPiece piece;
       for (size_t done = 0; !piece.last(); done += kPieceBytes) {
@@ -296,11 +358,11 @@ Result<AgentClient::Made> AgentClient::create_with_uids(
       }
       writer->WritesDone();
       return writer->Finish();
-    });
-    if (sent.ok()) return to_made(sanitized(std::move(reply)));
-    if (!absl::IsUnimplemented(sent)) return sent;  // An agent of an earlier release lacks it.
+    };
+    RETURN_IF_ERROR(work(call, allowance_for(kMakingBytes), Effect::kChange));
+    return to_made(sanitized(std::move(reply)));
   }
-  return to_made(order(&Stub::CreateVms, request));
+  return to_made(order(&Stub::CreateVms, request, allowance_for(kMakingBytes)));
 }
 
 Result<AgentClient::Vms> AgentClient::resume_made(const Uids& vms) const {
@@ -321,23 +383,27 @@ Result<AgentClient::Vms> AgentClient::set_paused(const Names& names, bool paused
   return to_vms(paused ? order(&Stub::PauseVms, request) : order(&Stub::ResumeVms, request));
 }
 
+Status AgentClient::switch_power(const api::PowerOrder& request) const {
+  return order(&Stub::SwitchPower, request, allowance_for(kMakingBytes)).status();
+}
+
 Status AgentClient::undo_order(const Names& names, uint64_t id) const {
   return order(&Stub::UndoOrder, to_order(names, id)).status();
 }
 
 Status AgentClient::check_deletion(const Names& names) const {
-  const Status checked = work(&Stub::CheckDeletion, to_request(names)).status();
-  return absl::IsUnimplemented(checked) ? ok() : checked;  // An older agent cannot be asked.
+  return work(&Stub::CheckDeletion, to_request(names)).status();
 }
 
 Status AgentClient::delete_vms(const Uids& vms, bool if_present) const {
   api::VmOrder request = to_order(vms);
   request.set_if_present(if_present);
-  return with_doubt_about_deletion(work(&Stub::DeleteVms, request).status());
+  return with_doubt_about_deletion(
+      work(&Stub::DeleteVms, request, allowance_for(kWalkBytes)).status());
 }
 
 Status AgentClient::revive_vm(const api::ReviveVmRequest& request) const {
-  return order(&Stub::ReviveVm, request).status();
+  return order(&Stub::ReviveVm, request, allowance_for(kWalkBytes)).status();
 }
 
 Status AgentClient::take_revocations(const std::string& pem) const {
@@ -346,13 +412,12 @@ Status AgentClient::take_revocations(const std::string& pem) const {
   return ask(&Stub::TakeRevocations, list).status();
 }
 
-Result<api::HookClaim> AgentClient::claim_hook(const api::HookClaim& claim) const {
-  Result<api::HookClaim> standing = work(&Stub::ClaimHook, claim);
-  return absl::IsUnimplemented(standing.status()) ? claim : standing;
-}
-
-Status AgentClient::end_hook(api::HookClaim claim) const {
-  claim.clear_running();
+// Its end is asked as a question, so that it is brief.
+Status AgentClient::note_hook(const std::string& roll, bool running) const {
+  api::HookClaim claim;
+  claim.set_roll(roll);
+  claim.set_running(running);
+  if (running) return work(&Stub::ClaimHook, claim).status();
   return ask(&Stub::ClaimHook, claim).status();
 }
 
@@ -372,15 +437,42 @@ Status AgentClient::get_page_map(const std::string& name, const Sink& sink) cons
   return download(&Stub::GetPageMap, name, sink);
 }
 
+Status AgentClient::open_console(api::ConsoleRequest request, const Typist& typist) const {
+  Result<std::optional<std::string>> keys = std::nullopt;
+  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
+    const auto console = stub_->OpenConsole(&context);
+    api::ConsoleReply reply;
+    while (watchdog.await([&] { return console->Write(request) && console->Read(&reply); })) {
+      keys = typist(reply);
+      if (!keys.ok() || !*keys) break;
+      request.set_keys(**keys);
+    }
+    console->WritesDone();
+    return watchdog.await([&] { return console->Finish(); });
+  };
+  RETURN_IF_ERROR(stream(call, allowance_for(kWalkBytes)));
+  return keys.status();
+}
+
+Result<api::Census> AgentClient::list_real_guests() const {
+  return work(&Stub::ListRealGuests, api::Empty(), allowance_for(0));
+}
+
+Result<api::Census> AgentClient::check_guests(const api::Census& guests) const {
+  return work(&Stub::CheckGuests, guests, allowance_for(0));
+}
+
 Result<api::Census> AgentClient::survey(const Names& staying) const {
-  return checked(work(&Stub::Survey, to_request(staying)), host_);
+  return checked(work(&Stub::Survey, to_request(staying), allowance_for(kWalkBytes)), host_);
 }
 
 Result<api::Migration> AgentClient::start_migration(
     const api::StartMigrationRequest& request) const {
+  RETURN_IF_ERROR(check_same_api(host_, version_));
   // A call that fails does not say whether it was sent, so the way is tried with a harmless one.
   if (channel_->GetState(false) != GRPC_CHANNEL_READY) RETURN_IF_ERROR(get_host().status());
   grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + allowance_for());
   api::Migration started;
   const grpc::Status status = stub_->StartMigration(&context, request, &started);
   if (status.ok()) return sanitized(std::move(started));

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -13,13 +14,15 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "control/client/deadline.h"
+#include "hypervisor/disk/sparse_file.h"
 #include "proto/agent.grpc.pb.h"
 
 namespace caravan {
 
 // One host's API (proto/agent.proto), with no way to hang. A question gets kAnswerTimeout. Work
-// takes as long as it needs, provided that the agent answers the channel's pings meanwhile. An
-// agent that is dead, frozen or cut off gives UNAVAILABLE.
+// gets what deadline.h allows, provided that the agent answers the channel's pings meanwhile. An
+// agent that is dead, frozen, cut off or too slow gives UNAVAILABLE.
 //
 // Thread-safe, and cheap to copy.
 class AgentClient {
@@ -38,17 +41,20 @@ class AgentClient {
   using Sink = std::function<Status(std::string_view bytes)>;
   // Gives the next whole pages of a template, at most 1 MiB, or nothing at the end.
   using PageSource = std::function<Result<std::string>()>;
+  // Takes a console's reply, and gives the next keys, which may be none, or nothing to hang up.
+  using Typist = std::function<Result<std::optional<std::string>>(const api::ConsoleReply&)>;
 
-  AgentClient(std::string host, std::string address, std::shared_ptr<grpc::Channel> channel);
+  AgentClient(std::string host, std::string address, std::shared_ptr<grpc::Channel> channel,
+              std::string version = "");
 
   const std::string& host() const { return host_; }
+  // The same agent, for a caller who can allow no work more than `limit`.
+  AgentClient within(Duration limit) const;
 
   // Questions.
   Result<api::Host> get_host() const;
   Result<Vms> list_vms(const Names& names = {}) const;
-  Result<api::VmList> look_up(const Names& names) const;  // With where those that it lacks went.
   Result<api::VmList> find_copy(const std::string& vm) const;
-  // UNIMPLEMENTED from an agent of an earlier release.
   Status take_revocations(const std::string& pem) const;
   // Reports a migration's status for kAnswerTimeout, or until it is final or `on_status` is false.
   // OK if there was any.
@@ -58,19 +64,21 @@ class AgentClient {
   // Work.
   Result<api::Census> get_census() const;
   Result<api::HostCheck> check_host() const;
-  Status expect_restart(bool expected) const;  // An agent of an earlier version does nothing.
+  Status expect_restart(bool expected) const;
+  Status set_deadline(const api::Deadline& deadline) const;
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
-                                        const PageSource& pages = {}, uint64_t id = 0) const;
-  Result<api::Template> fetch_template(const api::FetchTemplateRequest& request,
+                                        const PageSource& pages = {}, uint64_t id = 0,
+                                        const disk::ChunkSource& disk = {}) const;
+  Result<api::Template> fetch_template(const api::FetchTemplateRequest& request, uint64_t pages,
                                        const std::stop_token& stop = {}) const;
   Status undo_fetch(const api::FetchTemplateRequest& request) const;
-  // Has the host read its files of these, or of all. An agent of an earlier release cannot, and
-  // says what it believes.
+  // Has the host read its files of these, or of all.
   Result<std::vector<api::Template>> check_templates(const Names& names = {},
                                                      const std::stop_token& stop = {}) const;
   // The fleet's last copy needs `force`.
-  Status delete_template(const std::string& name, bool force, bool only_if_unused = false) const;
+  Status delete_template(const std::string& name, bool force, const std::string& digest = "",
+                         bool only_if_unused = false) const;
   Result<Vms> create_vms(const api::CreateVmsRequest& request) const;
   Result<Made> create_with_uids(const api::CreateVmsRequest& request) const;
   Result<Vms> resume_made(const Uids& vms) const;
@@ -78,18 +86,21 @@ class AgentClient {
   Result<Vms> resume_vms(const Names& names) const;
   // Either of those, as an order that can be undone by its `id`.
   Result<Vms> set_paused(const Names& names, bool paused, uint64_t id) const;
+  Status switch_power(const api::PowerOrder& request) const;
   Status undo_order(const Names& names, uint64_t id) const;
   Status check_deletion(const Names& names) const;
   Status delete_vms(const Uids& vms, bool if_present = false) const;
   Status revive_vm(const api::ReviveVmRequest& request) const;
-  // Gives the claim that stands. An agent of an earlier release keeps none, and so grants any.
-  Result<api::HookClaim> claim_hook(const api::HookClaim& claim) const;
-  Status end_hook(api::HookClaim claim) const;  // It is asked as a question, so that it is brief.
+  // Gives the claim that stands.
+  Status note_hook(const std::string& roll, bool running) const;
   Status discard_vm(const std::string& name) const;
   Result<api::Workload> get_workload(const std::string& name) const;
   Status dump_vm(const std::string& name, const Sink& sink) const;
   Status get_page_map(const std::string& name, const Sink& sink) const;
+  Status open_console(api::ConsoleRequest request, const Typist& typist) const;
   Result<api::Census> survey(const Names& staying) const;
+  Result<api::Census> list_real_guests() const;
+  Result<api::Census> check_guests(const api::Census& guests) const;
   // If the call is lost on the way, the error `is_unsettled`.
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
   Result<api::Migration> cancel_migration(const std::string& id) const;
@@ -105,24 +116,32 @@ class AgentClient {
   using Download = std::unique_ptr<grpc::ClientReader<api::Chunk>> (Stub::*)(grpc::ClientContext*,
                                                                              const api::Name&);
 
+  using StreamCall = std::function<grpc::Status(grpc::ClientContext&, Watchdog&)>;
+  enum class Effect { kNone, kChange };  // If a change is lost on the way, the error says so.
+
   Status ask(const Call& call) const;
-  Status work(const Call& call) const;
+  Status work(const Call& call, Duration limit, Effect effect = Effect::kNone) const;
+  // `limit` is for each wait that `call` has the watchdog time.
+  Status stream(const StreamCall& call, Duration limit, Effect effect = Effect::kNone) const;
+  Status conclude(const grpc::Status& status, Duration limit, Effect effect) const;
   bool is_silence(const grpc::Status& status) const;
   Status explain(const grpc::Status& status) const;
   template <typename Request, typename Reply>
   Result<Reply> ask(Method<Request, Reply> method, const Request& request) const;
   template <typename Request, typename Reply>
-  Result<Reply> work(Method<Request, Reply> method, const Request& request) const;
-  // Work that changes something. If the call is lost on the way, the error says so.
-  Status order(const Call& call) const;
+  Result<Reply> work(Method<Request, Reply> method, const Request& request,
+                     Duration limit = allowance_for(), Effect effect = Effect::kNone) const;
   template <typename Request, typename Reply>
-  Result<Reply> order(Method<Request, Reply> method, const Request& request) const;
+  Result<Reply> order(Method<Request, Reply> method, const Request& request,
+                      Duration limit = allowance_for()) const;
   Status download(Download method, const std::string& name, const Sink& sink) const;
 
   std::string host_;
   std::string address_;
+  std::string version_;  // As it has recorded that. See release.h.
   std::shared_ptr<grpc::Channel> channel_;
   std::shared_ptr<Stub> stub_;
+  Duration most_ = Duration::max();
 };
 
 }  // namespace caravan

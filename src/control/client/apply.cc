@@ -6,10 +6,13 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "base/random.h"
 #include "control/client/parallel.h"
 #include "hypervisor/simulated/scenario/layout.h"
+#include "registry/keys.h"
+#include "registry/ownership.h"
 
 namespace caravan {
 namespace {
@@ -29,7 +32,8 @@ Result<Side> side_of(const Client& client, const std::string& host) {
   ASSIGN_OR_RETURN(const api::Host figures, agent.get_host());
   Side side{std::move(agent)};
   for (const api::Template& image : figures.templates()) {
-    if (image.held() || image.on_disk()) side.templates_held_before.insert(image.name());
+    if (image.held() || (image.on_disk() && !image.untagged()))
+      side.templates_held_before.insert(image.name());
   }
   return side;
 }
@@ -38,6 +42,18 @@ std::vector<WorkloadSpec> guests_of(const GuestSet& set) {
   std::vector<WorkloadSpec> guests;
   for (uint32_t i = 0; i < set.count; ++i) guests.push_back(set.guest(i));
   return guests;
+}
+
+// A host makes only so many VMs at a time. Those that share merged pages must be made together.
+std::vector<api::CreateVmsRequest> split(api::CreateVmsRequest whole) {
+  const size_t most = whole.pool().frames() > 0 ? whole.guests().size() : Registry::kMaxGroup;
+  auto guests = std::exchange(*whole.mutable_guests(), {});
+  std::vector<api::CreateVmsRequest> parts;
+  for (size_t i = 0; api::CreateVmsRequest::Guest & guest : guests) {
+    if (i++ % most == 0) parts.push_back(whole);
+    *parts.back().add_guests() = std::move(guest);
+  }
+  return parts;
 }
 
 AgentClient::Names guest_names(const Scenario& scenario) {
@@ -114,17 +130,21 @@ Status Builder::make_guests() {
 }
 
 Status Builder::make_sets(const std::vector<const GuestSet*>& sets) {
-  const auto results = map_in_parallel(sets, [&](const GuestSet* set) {
+  std::vector<std::pair<Side*, api::CreateVmsRequest>> jobs;
+  for (const GuestSet* set : sets) {
     api::CreateVmsRequest request = request_for(*set, guests_of(*set));
     request.set_paused(true);
     request.set_template_id(id_);
-    return side(set->on_destination).agent.create_with_uids(request);
-  });
+    for (api::CreateVmsRequest& part : split(std::move(request)))
+      jobs.emplace_back(&side(set->on_destination), std::move(part));
+  }
+  const auto results = map_in_parallel(
+      jobs, [](const auto& job) { return job.first->agent.create_with_uids(job.second); });
   Status first_failure;
-  for (size_t i = 0; i < sets.size(); ++i) {
+  for (size_t i = 0; i < jobs.size(); ++i) {
     first_failure.Update(results[i].status());
     if (!results[i].ok()) continue;
-    side(sets[i]->on_destination).new_vms.insert(results[i]->uids.begin(), results[i]->uids.end());
+    jobs[i].first->new_vms.insert(results[i]->uids.begin(), results[i]->uids.end());
     for (const api::Vm& vm : results[i]->vms) vms_[vm.name()] = vm;
   }
   return first_failure;
@@ -166,12 +186,7 @@ Status Builder::undo(Registry& registry, const Status& failure) {
       request.set_name(name);
       request.set_id(id_);
       request.set_was_new(new_names_.contains(name));
-      const Status undone = side.agent.undo_fetch(request);
-      note(absl::IsUnimplemented(undone)
-               ? error(undone.code(),
-                       "host {} keeps template {}, since its agent is of an earlier release",
-                       side.agent.host(), name)
-               : undone);
+      note(side.agent.undo_fetch(request));
     }
   }
   if (left.empty()) return failure;
@@ -181,15 +196,14 @@ Status Builder::undo(Registry& registry, const Status& failure) {
 
 // The agents would notice too, but only after gigabytes had been filled.
 Status check_names_are_free(const Client& client, const AgentClient::Names& names) {
-  const std::set<std::string> wanted(names.begin(), names.end());
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> existing, client.registry().vms());
-  for (const records::Vm& vm : existing) {
-    if (!wanted.contains(vm.name())) continue;
-    return error(Code::kAlreadyExists,
-                 "there is a VM {} already, on {}: delete it, or rename the scenario's VMs",
-                 vm.name(), vm.host());
-  }
-  return ok();
+  std::vector<KeyRange> keys;
+  for (const std::string& name : names) keys.push_back(KeyRange::only(keys::vm(name)));
+  ASSIGN_OR_RETURN(const Ownership taken, Ownership::read(client.store(), keys));
+  if (taken.vms().empty()) return ok();
+  const records::Vm& vm = taken.vms().begin()->second;
+  return error(Code::kAlreadyExists,
+               "there is a VM {} already, on {}: delete it, or rename the scenario's VMs",
+               vm.name(), vm.host());
 }
 
 }  // namespace

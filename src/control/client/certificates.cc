@@ -6,20 +6,23 @@
 #include "base/file.h"
 #include "control/client/parallel.h"
 #include "registry/access.h"
-#include "registry/keys.h"
-#include "registry/permissions.h"
+#include "registry/joining_keys.h"
 
 namespace caravan {
 namespace {
 
-// In the authority's folder while it has revocations that etcd has never had: its list before them.
-constexpr const char* kLastPublished = "published.crl";
-
-// etcd lets anybody renew a lease, so a host that it has shut out would still look alive.
+// A host that is shut out cannot sign off, and would look alive until it was missed.
 Status end_sign_of_life(const Client& client, const std::string& host) {
   const Result<HostEntry> entry = client.registry().host(host);
   if (!entry.ok()) return absl::IsUnavailable(entry.status()) ? entry.status() : ok();
   return entry->alive ? client.registry().sign_off({host, entry->record.incarnation()}) : ok();
+}
+
+Status fetch_joined_hosts(const Client& client, const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::under(keys::joined())}));
+  std::vector<std::string> pems;
+  for (const auto& [key, entry] : found.entries) pems.push_back(entry.value);
+  return note_joined_hosts(directory, pems);
 }
 
 enum class Answer { kHasIt, kNotYet, kKeepsLongerLived };
@@ -66,10 +69,11 @@ Result<Delivery> await(const Client& client, std::set<std::string> expected,
 Status fetch_revocations(const Client& client, const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const Snapshot found,
                    client.store().read({KeyRange::only(keys::revocations())}));
-  return merge_revocations(directory, found.value_of(keys::revocations())).status();
+  RETURN_IF_ERROR(merge_revocations(directory, found.value_of(keys::revocations())).status());
+  return fetch_joined_hosts(client, directory);
 }
 
-Result<Revocations> publish_revocations(const Client& client, const std::string& etcd_urls,
+Result<Revocations> publish_revocations(const Client& client,
                                         const std::filesystem::path& directory) {
   const KeyRange key = KeyRange::only(keys::revocations());
   Revocations merged;
@@ -81,16 +85,9 @@ Result<Revocations> publish_revocations(const Client& client, const std::string&
                      {.conditions = {Condition::not_written_since(key, before.revision)},
                       .writes = {{key.begin, merged.pem}}});
   }));
-  std::error_code absent;
-  std::filesystem::remove(directory / kLastPublished, absent);
   if (merged.empty()) return merged;
 
-  ASSIGN_OR_RETURN(const auto users, etcd_users_in(directory));
-  std::set<EtcdUser> revoked;
-  for (const auto& [user, is_revoked] : users) {
-    if (is_revoked) revoked.insert(user);
-  }
-  RETURN_IF_ERROR(expel_from_etcd(etcd_urls, client.security(), revoked));
+  RETURN_IF_ERROR(fetch_joined_hosts(client, directory));
   ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
   for (const auto& [holder, is_revoked] : holders) {
     if (is_revoked && !holder.is_person()) RETURN_IF_ERROR(end_sign_of_life(client, holder.name));
@@ -117,31 +114,8 @@ Status publish_renewals(const Client& client, const std::filesystem::path& direc
   return ok();
 }
 
-bool has_unpublished(const std::filesystem::path& directory) {
-  std::error_code unknown;
-  return std::filesystem::exists(directory / kLastPublished, unknown);
-}
-
-Status note_unpublished(const std::filesystem::path& directory, const Revocations& earlier) {
-  if (has_unpublished(directory)) return ok();
-  return replace_file(directory / kLastPublished, earlier.pem, 0644);
-}
-
-Result<Revocations> revocations_in_force(const Client& client,
-                                         const std::filesystem::path& directory) {
-  const Result<std::string> noted = read_file(directory / kLastPublished, Revocations::kMaxBytes);
-  if (!noted.ok()) return client.security()->revocations();
-  ASSIGN_OR_RETURN(const Snapshot found,
-                   client.store().read({KeyRange::only(keys::revocations())}));
-  Keyring keyring(*client.security()->credentials());
-  keyring.offer_revocations(*noted);
-  keyring.offer_revocations(found.value_of(keys::revocations()));
-  return keyring.revocations();
-}
-
-Result<Delivery> deliver_revocations(const Client& client, const std::string& etcd_urls,
-                                     const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, etcd_urls, directory));
+Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, directory));
   ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
   std::set<std::string> trusted;
   std::set<std::string> revoked;
@@ -149,12 +123,7 @@ Result<Delivery> deliver_revocations(const Client& client, const std::string& et
     if (holder.role == Principal::Role::kHost) (is_revoked ? revoked : trusted).insert(holder.name);
   }
   const auto has_it = [&](const AgentClient& agent) {
-    const Status taken = agent.take_revocations(list.pem);
-    if (!absl::IsUnimplemented(taken)) return taken.ok() ? Answer::kHasIt : Answer::kNotYet;
-    // One of an earlier release reads the list in etcd, and counts every entry as a certificate.
-    const Result<api::Host> said = agent.get_host();
-    return said.ok() && said->revoked_certificates() >= list.entries().size() ? Answer::kHasIt
-                                                                              : Answer::kNotYet;
+    return agent.take_revocations(list.pem).ok() ? Answer::kHasIt : Answer::kNotYet;
   };
   return await(
       client, trusted, [&](const std::string& host) { return !revoked.contains(host); }, has_it);

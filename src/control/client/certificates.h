@@ -22,25 +22,18 @@ struct Delivery {
   std::vector<std::string> longer_lived;  // They keep a certificate that outlasts their renewal.
 };
 
-// Adds to the list in `directory` what the one in etcd has.
+// Adds to the list in `directory` what the one in etcd has, and to its ledger the hosts that have
+// joined with tokens.
 Status fetch_revocations(const Client& client, const std::filesystem::path& directory);
-// Makes the list in etcd and the one in `directory` the same, each with all that either had, and
-// shuts out of etcd every user that is left with no valid certificate.
-Result<Revocations> publish_revocations(const Client& client, const std::string& etcd_urls,
+// Makes the list in etcd and the one in `directory` the same, each with all that either had. From
+// then on every member refuses whom it names.
+Result<Revocations> publish_revocations(const Client& client,
                                         const std::filesystem::path& directory);
 // Puts back the renewals that etcd lacks, as it may after a restore.
 Status publish_renewals(const Client& client, const std::filesystem::path& directory);
 
-// For when the folder's list has grown from `earlier`, and etcd could not be told.
-Status note_unpublished(const std::filesystem::path& directory, const Revocations& earlier);
-bool has_unpublished(const std::filesystem::path& directory);
-// All that the client knows of, but for those that are noted as unpublished and are not in etcd.
-Result<Revocations> revocations_in_force(const Client& client,
-                                         const std::filesystem::path& directory);
-
 // These two ask the agents themselves, and wait for them for some seconds at most.
-Result<Delivery> deliver_revocations(const Client& client, const std::string& etcd_urls,
-                                     const std::filesystem::path& directory);
+Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory);
 Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts);
 
 }  // namespace caravan

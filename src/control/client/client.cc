@@ -5,6 +5,7 @@
 
 #include "base/mutex.h"
 #include "control/client/persons_store.h"
+#include "control/client/read_ahead.h"
 #include "registry/access.h"
 #include "registry/etcd_store.h"
 #include "security/grpc_security.h"
@@ -40,7 +41,7 @@ class Client::Channels {
 
 Client::Client(std::shared_ptr<Store> store, Security security)
     : store_(std::move(store)),
-      registry_(std::make_shared<Registry>(store_, security)),
+      registry_(std::make_shared<Registry>(store_)),
       security_(std::move(security)),
       channels_(std::make_shared<Channels>()) {}
 
@@ -52,6 +53,12 @@ Result<Client> Client::connect(const Settings& settings) {
   ASSIGN_OR_RETURN(auto store, connect_to_etcd(settings.etcd_urls, security));
   if (security) store = store_for_person(std::move(store), security);
   return Client(std::move(store), std::move(security));
+}
+
+Client Client::reading_ahead(std::vector<KeyRange> ranges) const {
+  Client same(read_ahead(store_, std::move(ranges)), security_);
+  same.channels_ = channels_;
+  return same;
 }
 
 std::string Client::operator_name() const {
@@ -69,11 +76,12 @@ Status Client::record(const std::vector<Deed>& deeds) const {
 
 Result<AgentClient> Client::agent(const std::string& host) const {
   ASSIGN_OR_RETURN(const HostEntry entry, registry_->host(host));
-  return agent(host, entry.record.api_address());
+  return agent(host, entry.record.api_address(), entry.record.version());
 }
 
-AgentClient Client::agent(const std::string& host, const std::string& address) const {
-  return {host, address, channels_->to(security_, host, address)};
+AgentClient Client::agent(const std::string& host, const std::string& address,
+                          const std::string& version) const {
+  return {host, address, channels_->to(security_, host, address), version};
 }
 
 }  // namespace caravan

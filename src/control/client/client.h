@@ -23,6 +23,9 @@ class Client {
 
   Client(std::shared_ptr<Store> store, Security security);
 
+  // The same, for one who knows what it will read next; see read_ahead.h.
+  Client reading_ahead(std::vector<KeyRange> ranges) const;
+
   Registry& registry() const { return *registry_; }
   Store& store() const { return *store_; }
   const Security& security() const { return security_; }
@@ -34,7 +37,11 @@ class Client {
   // A connection costs milliseconds of processor time. For as long as one of these is kept, others
   // for the same agent share its connection.
   Result<AgentClient> agent(const std::string& host) const;
-  AgentClient agent(const std::string& host, const std::string& address) const;
+  AgentClient agent(const std::string& host, const std::string& address,
+                    const std::string& version = "") const;
+  AgentClient agent(const api::Host& host) const {
+    return agent(host.name(), host.address(), host.version());
+  }
 
  private:
   class Channels;

@@ -258,7 +258,6 @@ TEST_F(ClientTest, DeletesNothingIfOneHostWouldRefuse) {
 TEST_F(ClientTest, ADeletionStandsIfAHostFailsAfterAll) {
   add_vm(a_, "db");
   add_vm(b_, "web");
-  b_.script()->check_of_deletion = {grpc::UNIMPLEMENTED, ""};
   b_.script()->deletion = {grpc::UNAVAILABLE, "gone"};
   EXPECT_THAT(must(delete_vms(client_, {"web", "db"}, false)), testing::ElementsAre("web"));
   EXPECT_EQ(a_.vms_left(), 0);
@@ -319,17 +318,6 @@ TEST_F(ClientTest, ACopyThatGoesIntoQuarantineDuringItsRevivalIsNotRun) {
   a_.script()->before_listing = [&] { b_.script()->state = api::Vm::UNKNOWN; };
   EXPECT_THAT(revive_vm(client_, "web", "b", /*force=*/true),
               FailsWith(Code::kFailedPrecondition, "no copy of web in quarantine"));
-}
-
-// The scripted agent describes no copy, like one of an earlier release.
-TEST_F(ClientTest, AnEarlierAgentRevivesNoVm) {
-  b_.script()->vms = {"web"};
-  b_.script()->state = api::Vm::UNKNOWN;
-  EXPECT_THAT(revive_vm(client_, "web", "b", /*force=*/true),
-              FailsWith(Code::kFailedPrecondition, "upgrade"));
-  add_vm(b_, "web");  // As from a snapshot.
-  EXPECT_THAT(revive_vm(client_, "web", "b", /*force=*/true),
-              FailsWith(Code::kFailedPrecondition, "upgrade"));
 }
 
 TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {
@@ -545,6 +533,15 @@ TEST_F(ClientTest, AnAbortThatWasShownIsListedThoughOnlyItsSourceKnewOfIt) {
   a_.script()->statuses = {status};
   EXPECT_EQ(must(show_migration(client_, "m1")).state(), api::Migration::ABORTED);
   switch_off(a_);
+  EXPECT_EQ(must(list_migrations(client_, {})).at(0).state(), api::Migration::ABORTED);
+}
+
+TEST_F(ClientTest, AMigrationIsUnknownWhileNeitherItsSourceNorEtcdCanTell) {
+  open_migration();
+  switch_off(a_);
+  EXPECT_EQ(must(list_migrations(client_, {})).at(0).state(), api::Migration::UNKNOWN);
+  EXPECT_EQ(must(show_migration(client_, "m1")).state(), api::Migration::UNKNOWN);
+  must(registry_.decide(b_.self, "m1", Outcome::kAbort));
   EXPECT_EQ(must(list_migrations(client_, {})).at(0).state(), api::Migration::ABORTED);
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "registry/entries.h"
+
 namespace caravan {
 namespace {
 
@@ -20,13 +22,8 @@ bool are_twins(const Copy& one, const Copy& other) {
 // Whether the VM that runs as `other` has all that `copy` holds. Not so if the copy ran beside it,
 // or if it has been revived since, perhaps from an earlier copy.
 bool has_followed(const Copy& other, const Copy& copy) {
-  constexpr uint64_t kLeapOfRevival = 1'000'000;  // As in agent/host/quarantine.cc.
   return !copy.migration().empty() && other.epoch() >= copy.epoch() &&
-         other.epoch() - copy.epoch() < kLeapOfRevival;
-}
-
-bool is_about(const api::VmList::Lead& lead, const Copy& copy) {
-  return lead.uid() == copy.uid() || lead.uid() == 0;
+         other.epoch() - copy.epoch() < kRevivalLeap;
 }
 
 }  // namespace
@@ -80,62 +77,6 @@ Status check_revivable_beside(const api::VmList& other, const api::VmList& chose
                "host {} also has a copy of {} in quarantine, and nothing shows which is the later; "
                "use --force to run the one on {} all the same",
                there, name, here);
-}
-
-Status check_trails(const Answers& answers, const std::string& host,
-                    const std::set<std::string>& deleted, bool may_have_forgotten) {
-  const Copy& copy = answers.at(host).copy();
-  const std::string& name = answers.at(host).vms(0).name();
-  std::set<std::string> visited;
-  std::set<std::string> remembering;
-  if (!copy.never_moved()) visited.insert(host);
-  for (const auto& [witness, answer] : answers) {
-    for (const api::VmList::Lead& lead : answer.leads()) {
-      if (!is_about(lead, copy)) continue;
-      visited.insert(lead.host());
-      remembering.insert(witness);
-    }
-  }
-  for (const std::string& other : visited) {
-    if (answers.contains(other) || deleted.contains(other)) continue;
-    return error(Code::kFailedPrecondition,
-                 "etcd has forgotten host {}, which may be running {}: restart its agent, or use "
-                 "--force if it is gone for good",
-                 other, name);
-  }
-  for (const std::string& other : visited) {
-    if (!may_have_forgotten || remembering.contains(other)) continue;
-    return error(Code::kFailedPrecondition,
-                 "host {} cannot say where it has sent {}, which may be running on a host that "
-                 "etcd has forgotten: use --force once `caravan host list` shows every host",
-                 other, name);
-  }
-  return ok();
-}
-
-Status check_went_no_further(const Answers& answers, const std::string& host) {
-  const Copy& copy = answers.at(host).copy();
-  const auto has_twin = [&](const auto& answer) {
-    return answer.second.copy().uid() == copy.uid() && are_twins(answer.second.copy(), copy);
-  };
-  if (copy.never_moved() || copy.without_leave() || std::ranges::any_of(answers, has_twin))
-    return ok();
-  return error(Code::kFailedPrecondition,
-               "nothing shows that {} has not moved on to a host that etcd has forgotten: use "
-               "--force once `caravan host list` shows every host",
-               answers.at(host).vms(0).name());
-}
-
-uint64_t known_epoch(const Answers& answers, const std::string& host) {
-  const uint64_t uid = answers.at(host).copy().uid();
-  uint64_t epoch = 0;
-  for (const auto& [witness, answer] : answers) {
-    if (answer.copy().uid() == uid) epoch = std::max(epoch, answer.copy().epoch());
-    for (const api::VmList::Lead& lead : answer.leads()) {
-      if (lead.uid() == uid) epoch = std::max(epoch, lead.epoch());
-    }
-  }
-  return epoch;
 }
 
 }  // namespace caravan

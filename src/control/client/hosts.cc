@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "control/client/parallel.h"
+#include "registry/listing.h"
 
 namespace caravan {
 namespace {
@@ -22,8 +23,10 @@ api::Host with_figures(const api::Host& known, api::Host figures) {
   return figures;
 }
 
-api::Host as_published(const HostEntry& entry) {
-  api::Host host = entry.alive ? entry.figures : api::Host();
+}  // namespace
+
+api::Host as_published(HostEntry entry) {
+  api::Host host = entry.alive ? std::move(entry.figures) : api::Host();
   host.set_name(entry.record.name());
   host.set_state(!entry.alive     ? api::Host::UNREACHABLE
                  : entry.cordoned ? api::Host::CORDONED
@@ -38,21 +41,24 @@ api::Host as_published(const HostEntry& entry) {
   return host;
 }
 
-}  // namespace
-
 bool matches(const api::Host& host, const Selector& selector) {
   return has_labels({host.labels().begin(), host.labels().end()}, selector);
 }
 
-Result<std::vector<api::Host>> published_hosts(const Client& client) {
-  ASSIGN_OR_RETURN(const std::vector<HostEntry> entries, client.registry().hosts());
-  std::vector<api::Host> hosts(entries.size());
-  std::ranges::transform(entries, hosts.begin(), as_published);
+Result<std::vector<api::Host>> published_hosts(const Client& client, const HostFilter& filter) {
+  store::Query query;
+  query.mutable_selector()->insert(filter.selector.begin(), filter.selector.end());
+  query.set_with_neighbours(filter.with_neighbours);
+  query.set_limit(filter.limit);
+  ASSIGN_OR_RETURN(std::vector<HostEntry> entries, find_hosts(client.store(), query));
+  std::vector<api::Host> hosts;
+  hosts.reserve(entries.size());
+  for (HostEntry& entry : entries) hosts.push_back(as_published(std::move(entry)));
   return hosts;
 }
 
 api::Host ask_agent(const Client& client, const api::Host& host) {
-  Result<api::Host> figures = client.agent(host.name(), host.address()).get_host();
+  Result<api::Host> figures = client.agent(host).get_host();
   if (figures.ok() && figures->name() == host.name())
     return with_figures(host, *std::move(figures));
   api::Host silent = with_figures(host, {});
@@ -61,9 +67,7 @@ api::Host ask_agent(const Client& client, const api::Host& host) {
 }
 
 Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter& filter) {
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
-  std::erase_if(hosts, [&](const api::Host& host) { return !matches(host, filter.selector); });
-  if (filter.limit > 0 && hosts.size() > filter.limit) hosts.resize(filter.limit);
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client, filter));
   if (hosts.size() > kMostHostsAsked && !filter.live) return hosts;
   // A host that is known to be down must not slow every listing by a timeout.
   return map_in_parallel(hosts, [&](const api::Host& host) {
@@ -76,8 +80,15 @@ Result<api::Host> show_host(const Client& client, const std::string& name) {
   return ask_agent(client, as_published(entry));
 }
 
+uint64_t frames_taken(const api::Host& host) {
+  uint64_t frames = host.frames_used() + host.frames_reserved();
+  for (const auto& [source, prepared] : host.prepared_frames())
+    frames -= std::min(frames, prepared);
+  return frames;
+}
+
 uint64_t free_bytes(const api::Host& host) {
-  const uint64_t taken = (host.frames_used() + host.frames_reserved()) * kPageBytes;
+  const uint64_t taken = frames_taken(host) * kPageBytes;
   return host.memory_cap_bytes() - std::min(taken, host.memory_cap_bytes());
 }
 

@@ -16,8 +16,9 @@ bool matches(const api::Host& host, const Selector& selector);
 
 struct HostFilter {
   Selector selector;
-  size_t limit = 0;   // The first so many by name. 0 is all.
-  bool live = false;  // Ask the agents, however many there are.
+  size_t limit = 0;              // The first so many by name. 0 is all.
+  bool live = false;             // Ask the agents, however many there are.
+  bool with_neighbours = false;  // The others of their sites too.
 };
 
 // Up to this many agents are asked for their figures. More are listed as they last published them.
@@ -25,12 +26,15 @@ inline constexpr size_t kMostHostsAsked = 64;
 Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter& filter = {});
 Result<api::Host> show_host(const Client& client, const std::string& name);
 
-// Every host as it last published itself. This asks no agent.
-Result<std::vector<api::Host>> published_hosts(const Client& client);
+// A host as it last published itself.
+api::Host as_published(HostEntry entry);
+// The same for all that the filter picks. This asks no agent.
+Result<std::vector<api::Host>> published_hosts(const Client& client, const HostFilter& filter = {});
 // The same host with its agent's figures of this moment, or UNREACHABLE.
 api::Host ask_agent(const Client& client, const api::Host& host);
 
 // What is neither used nor reserved.
 uint64_t free_bytes(const api::Host& host);
+uint64_t frames_taken(const api::Host& host);  // Those of prepared copies give way, and are not.
 
 }  // namespace caravan

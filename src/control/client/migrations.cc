@@ -26,6 +26,14 @@ std::string silence_of(const api::Migration& status) {
   return fmt::format("the source, {}, does not answer", status.source());
 }
 
+// The last forecast of a source that has died must not outlive the migration.
+void retract_forecast(api::Migration& status) {
+  for (const std::string& vm : std::exchange(*status.mutable_vms_in_time(), {})) {
+    const bool moved = std::ranges::count(status.committed_vms(), vm) > 0;
+    *(moved ? status.add_vms_in_time() : status.add_vms_late()) = vm;
+  }
+}
+
 // Brings `status` up to date with what the registry knows, for when the source cannot be asked.
 api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   if (!entry.open && (has_figures(entry.record.status()) || status.seconds() == 0))
@@ -44,6 +52,9 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   const bool outdated =
       status.state() == api::Migration::ADMITTING || status.state() == api::Migration::UNCONFIRMED;
   if (outdated && !entry.account.confirmed.empty()) status.set_state(api::Migration::COPYING);
+  for (const std::string& vm : entry.record.status().resolved_vms()) {
+    if (std::ranges::count(status.resolved_vms(), vm) == 0) status.add_resolved_vms(vm);
+  }
   entry.account.apply_to(status);
   // A host that may still have the only copies must not be switched off on this word.
   const Account& account = entry.account;
@@ -101,7 +112,12 @@ api::Migration current_status(const Client& client, const MigrationEntry& entry)
     return lags;
   };
   while (source.ok() && source->sample_migration(recorded.id(), take).ok() && lags) continue;
-  if (!live) return recorded;
+  if (!live) {
+    // The record has the phase in which it began, and the source may have reported an end since.
+    if (!is_final(recorded) && recorded.state() != api::Migration::UNCONFIRMED)
+      recorded.set_state(api::Migration::UNKNOWN);
+    return recorded;
+  }
   if (live->state() != recorded.state()) keep_reported_end(client, *live);
   if (is_final(*live) || !is_final(recorded)) return *live;
   recorded.set_in_doubt(live->in_doubt());
@@ -125,7 +141,9 @@ Result<std::vector<api::Migration>> list_migrations(const Client& client,
                                                     const MigrationFilter& filter) {
   ASSIGN_OR_RETURN(const auto entries, client.registry().migrations(filter));
   return map_in_parallel(entries, [&](const MigrationEntry& entry) {
-    return entry.open ? current_status(client, entry) : entry.record.status();
+    api::Migration status = entry.open ? current_status(client, entry) : entry.record.status();
+    status.clear_timeline();
+    return status;
   });
 }
 
@@ -141,7 +159,8 @@ Result<api::Migration> watch_migration(
   bool watching = true;
   const auto report = [&](const api::Migration& latest) {
     status = latest;
-    watching = on_status(status) && !is_final(status);
+    if (status.state() == api::Migration::ABORTED) retract_forecast(status);
+    watching = on_status(status) && !is_final(status) && !awaits_operator(status);
     return watching;
   };
 

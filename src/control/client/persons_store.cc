@@ -1,16 +1,12 @@
 #include "control/client/persons_store.h"
 
-#include <algorithm>
 #include <atomic>
 
+#include "proto/store.pb.h"
 #include "registry/keys.h"
 
 namespace caravan {
 namespace {
-
-bool writes(const Transaction& transaction) {
-  return !transaction.writes.empty() || std::ranges::any_of(transaction.parts, writes);
-}
 
 class PersonsStore final : public Store {
  public:
@@ -18,31 +14,19 @@ class PersonsStore final : public Store {
       : etcd_(std::move(etcd)), keyring_(std::move(keyring)) {}
 
   Result<Reply> transact(const Transaction& transaction) override {
-    RETURN_IF_ERROR(admit(writes(transaction)));
-    if (keyring_->holder().role == Principal::Role::kOperator) return etcd_->transact(transaction);
-    // To etcd an ordered read is a write, and a viewer decides nothing by what it reads.
-    Transaction plain = transaction;
-    plain.ordered = false;
-    return etcd_->transact(plain);
+    RETURN_IF_ERROR(keep_up());
+    return etcd_->transact(transaction);
   }
-  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
-    RETURN_IF_ERROR(admit(/*writing=*/true));
-    return etcd_->grant_lease(ttl);
+  Result<store::Page> list(const store::Query& query) override {
+    RETURN_IF_ERROR(keep_up());
+    return etcd_->list(query);
   }
-  // etcd lets anybody renew a lease, so one whom it has shut out would keep a roll from the others.
-  Result<bool> renew_lease(LeaseId lease) override {
-    RETURN_IF_ERROR(admit(/*writing=*/true));
-    return etcd_->renew_lease(lease);
-  }
-  Status revoke_lease(LeaseId lease) override {
-    RETURN_IF_ERROR(admit(/*writing=*/true));
-    return etcd_->revoke_lease(lease);
-  }
+  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override { return etcd_->grant_lease(ttl); }
+  Result<bool> renew_lease(LeaseId lease) override { return etcd_->renew_lease(lease); }
+  Status revoke_lease(LeaseId lease) override { return etcd_->revoke_lease(lease); }
 
  private:
-  Status admit(bool writing) {
-    if (writing && keyring_->holder().role != Principal::Role::kOperator)
-      return needs_an_operator(keyring_->holder());
+  Status keep_up() {
     if (Clock::now() < next_look_.load()) return ok();
     keyring_->reload().IgnoreError();  // The files may be half replaced.
     RETURN_IF_ERROR(keyring_->vet(keyring_->credentials()->certificate).status());

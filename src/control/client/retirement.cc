@@ -9,18 +9,18 @@
 #include "control/client/hosts.h"
 #include "control/client/labels.h"
 #include "control/client/templates.h"
-#include "control/client/vms.h"
 #include "registry/access.h"
+#include "registry/generation.h"
 #include "registry/keys.h"
 #include "registry/ownership.h"
-#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
 
 // A sign of life outlasts an agent that was killed by a few seconds, so those are waited out.
+// They begin only once its keeper has been missed, if that member has restarted or been restored.
 Result<bool> agent_runs(const Client& client, const std::string& name) {
-  constexpr Duration kPatience = 8s;
+  constexpr Duration kPatience = 3 * kLongestSilence;
   const Result<api::Host> shown = show_host(client, name);
   if (!absl::IsDataLoss(shown.status())) RETURN_IF_ERROR(shown.status());
   if (shown.ok() && shown->pid() != 0) return true;
@@ -33,7 +33,6 @@ Result<bool> agent_runs(const Client& client, const std::string& name) {
 // What is left of a host in the registry.
 struct Estate {
   std::vector<records::Vm> vms;
-  std::vector<std::string> templates;
   std::vector<std::string> to_close;  // Migrations.
   // By uid and by the epoch in which a migration has left the VM on this host: the other end, which
   // cannot be asked, and may have the only copy. In any other epoch the VM has been revived or has
@@ -73,7 +72,7 @@ std::vector<records::Vm> entrusted_to(const std::string& host, const MigrationEn
 Status add_migration(const Client& client, const std::string& name, const MigrationEntry& entry,
                      Estate& estate) {
   const api::Migration& status = entry.record.status();
-  if (entry.is_over_without_source()) {
+  if (entry.is_over_without_source() || status.prepares()) {
     estate.to_close.push_back(status.id());
     return ok();
   }
@@ -105,15 +104,10 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
   return ok();
 }
 
-// etcd has no record of such a file, which may be the only copy of its bytes.
-bool is_refused(const api::Template& file) {
-  return file.problem().starts_with("its name was given to other bytes");
-}
-
 Result<Estate> estate_of(const Client& client, const std::string& name) {
   Registry& registry = client.registry();
   Estate estate;
-  ASSIGN_OR_RETURN(const auto open, registry.open_migrations_of(name));
+  ASSIGN_OR_RETURN(const auto open, registry.open_migrations_of(name, /*with_prepared=*/true));
   for (const MigrationEntry& entry : open)
     RETURN_IF_ERROR(add_migration(client, name, entry, estate));
 
@@ -125,20 +119,11 @@ Result<Estate> estate_of(const Client& client, const std::string& name) {
     if (std::ranges::count(vms, vm) == 0) vms.push_back(vm);
   }
 
-  ASSIGN_OR_RETURN(estate.templates, registry.templates_held_by(name));
-  for (const std::string& held : estate.templates) {
-    ASSIGN_OR_RETURN(const bool kept, is_kept(client, held, name));
-    if (!kept) estate.losses.templates.push_back(held);
-  }
-  for (const api::Template& file : host.figures.templates()) {
-    if (!is_refused(file)) continue;
-    ASSIGN_OR_RETURN(const bool kept, is_kept(client, file.name(), name, file.digest()));
-    if (!kept) estate.losses.templates.push_back(file.name());
-  }
+  ASSIGN_OR_RETURN(estate.losses.templates, last_copies_on(client, name));
   return estate;
 }
 
-Status check_nothing_lost(const std::string& name, const Losses& losses, bool surely) {
+Status check_nothing_lost(const std::string& name, const Losses& losses) {
   std::vector<std::string> parts;
   const auto add = [&](const char* what, const std::vector<std::string>& names) {
     if (!names.empty()) parts.push_back(fmt::format("{} {}", what, absl::StrJoin(names, ", ")));
@@ -148,9 +133,23 @@ Status check_nothing_lost(const std::string& name, const Losses& losses, bool su
   add("the unsettled migrations", losses.migrations);
   if (parts.empty()) return ok();
   return error(Code::kFailedPrecondition,
-               "host {} {} {}; start its agent and save them with `caravan drain` and `caravan "
+               "host {} has {}; start its agent and save them with `caravan drain` and `caravan "
                "template copy`, or give them up for good with --force",
-               name, surely ? "has" : "may have", absl::StrJoin(parts, ", and "));
+               name, absl::StrJoin(parts, ", and "));
+}
+
+// After a loss of data, the records say only what the host once had.
+Status check_all_is_known(Store& store, const std::string& name, bool force, Losses& losses) {
+  ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(store, name));
+  losses.may_be_more = hearing.awaited || hearing.given_up;
+  if (hearing.awaited && !force) {
+    return error(Code::kFailedPrecondition,
+                 "host {} has not said what it has since etcd lost data, and may have VMs; start "
+                 "its agent, or give up whatever it has with --force",
+                 name);
+  }
+  if (losses.vms.empty()) return ok();
+  return check_nobody_awaited(store, fmt::format("give up VMs that may have left {}", name), name);
 }
 
 // Only the destination can say which VMs it has taken over, so the record waits for one that is
@@ -180,63 +179,30 @@ Status bequeath(const Client& client, const records::Vm& vm, const std::string& 
   inherited.set_host(heir);
   inherited.set_epoch(vm.epoch() + 1);
   Transaction bequest = plan_replacement(vm, inherited);
-  bequest.writes.push_back({keys::bequest(vm.host(), std::to_string(vm.uid())),
-                            Signatures(client.security()).bequest(vm)});
+  bequest.writes.push_back(
+      {keys::bequest(vm.host(), std::to_string(vm.uid())), std::to_string(vm.epoch())});
   return try_write(store, bequest).status();
-}
-
-// As a forced `vm delete` would. The host ends these VMs too, should it return. Their labels
-// stay, since the host may have sent a VM on, which is then recorded again.
-Status give_up(const Client& client, std::span<const ForgottenMove> moves) {
-  for (const auto some : batches_of(moves, Registry::kMaxGroup)) {
-    std::vector<records::Vm> recorded;
-    std::vector<records::Vm> moved;
-    for (const ForgottenMove& move : some) {
-      recorded.push_back(move.recorded);
-      moved.push_back(move.moved_to);
-    }
-    ASSIGN_OR_RETURN(const bool written,
-                     client.registry().tombstone_unless_moving(recorded, {}, {}, moved));
-    if (!written) {
-      return error(Code::kFailedPrecondition,
-                   "a VM that had moved to host {} has just been recorded anew; see `caravan vm "
-                   "list`, and try again",
-                   moved.front().host());
-    }
-  }
-  return ok();
-}
-
-Status drop_template(const Client& client, const Incarnation& seized, const std::string& name,
-                     bool force) {
-  Registry& registry = client.registry();
-  if (force) return registry.drop_template(seized, name);
-  ASSIGN_OR_RETURN(const records::Template record, registry.find_template(name));
-  return registry.drop_template_unless_last(
-      seized, record, [&](const std::string& host, const records::Template&) {
-        return has_sound_copy(client, host, name, record.digest());
-      });
 }
 
 }  // namespace
 
 Result<Losses> delete_host(const Client& client, const std::string& name, bool force) {
   Registry& registry = client.registry();
-  ASSIGN_OR_RETURN(const bool running, agent_runs(client, name));
-  if (running) {
+  ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(client.store(), name));
+  const Result<bool> running = agent_runs(client, name);
+  // A host that joined after the snapshot has no record.
+  if (!absl::IsNotFound(running.status()) || !(hearing.awaited || hearing.given_up))
+    RETURN_IF_ERROR(running.status());
+  if (running.value_or(false)) {
     return error(
         Code::kFailedPrecondition,
         "the agent of host {} is running: drain the host, stop its agent, and then delete it",
         name);
   }
-  ASSIGN_OR_RETURN(std::vector<ForgottenMove> arrivals, forgotten_moves_to(client, name));
   const auto appraise = [&]() -> Result<Estate> {
     ASSIGN_OR_RETURN(Estate estate, estate_of(client, name));
-    for (const ForgottenMove& move : arrivals) {
-      if (std::ranges::count(estate.losses.vms, move.recorded.name()) == 0)
-        estate.losses.vms.push_back(move.recorded.name());
-    }
-    if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses, arrivals.empty()));
+    RETURN_IF_ERROR(check_all_is_known(client.store(), name, force, estate.losses));
+    if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses));
     return estate;
   };
   // The first look keeps a refusal from changing anything. After the second, the host's agent
@@ -245,14 +211,8 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   ASSIGN_OR_RETURN(const Incarnation seized, registry.seize_host(name));
   ASSIGN_OR_RETURN(Estate estate, appraise());
 
-  for (const ForgottenMove& move : arrivals) {
-    if (move.has_other_copy) std::erase(estate.losses.vms, move.recorded.name());
-  }
-  std::erase_if(arrivals, std::mem_fn(&ForgottenMove::has_other_copy));
-  RETURN_IF_ERROR(give_up(client, arrivals));
   // A copy in quarantine goes with the host, but its VM is not lost if the heir has the record.
   for (const records::Vm& vm : estate.vms) estate.entrusted.erase(vm.name());
-  for (const ForgottenMove& move : arrivals) estate.entrusted.erase(move.recorded.name());
   for (const std::string& vm : estate.entrusted) std::erase(estate.losses.vms, vm);
   for (const records::Vm& vm : std::exchange(estate.vms, {})) {
     if (const auto heir = estate.heirs.find({vm.uid(), vm.epoch()}); heir != estate.heirs.end()) {
@@ -265,9 +225,9 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   RETURN_IF_ERROR(registry.tombstone_vms(estate.vms));
   erase_labels(client.store(), estate.vms).IgnoreError();  // They bind no later VM.
   for (const std::string& id : estate.to_close) RETURN_IF_ERROR(close(registry, id, name));
-  for (const std::string& held : estate.templates)
-    RETURN_IF_ERROR(drop_template(client, seized, held, force));
-  RETURN_IF_ERROR(registry.remove_host(seized));
+  RETURN_IF_ERROR(drop_templates_of(client, seized, force));
+  RETURN_IF_ERROR(registry.remove_host(seized, client.operator_name()));
+  RETURN_IF_ERROR(note_deleted(client.store(), name));
   return estate.losses;
 }
 

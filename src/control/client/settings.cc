@@ -35,7 +35,7 @@ bool is_there(const fs::path& path) {
 Result<Settings> load_settings(const fs::path& path) {
   Settings settings;
   const auto read = [&](TableReader& file) {
-    settings = {file.text("etcd"), file.text("certs"), file.boolean("insecure", false)};
+    settings = {file.list("etcd"), file.text("certs"), file.boolean("insecure", false)};
   };
   if (is_there(path)) RETURN_IF_ERROR(read_settings_file(path, read));
   if (settings.etcd_urls.empty()) {

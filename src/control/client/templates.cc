@@ -1,13 +1,11 @@
 #include "control/client/templates.h"
 
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 
-#include "base/random.h"
 #include "control/client/parallel.h"
+#include "registry/generation.h"
 #include "registry/keys.h"
 #include "registry/ownership.h"
 
@@ -17,10 +15,22 @@ namespace {
 using Names = std::set<std::string>;
 using Templates = std::vector<api::Template>;
 
+// Hosts that could not read their files, and why. A hung disk takes long to find out.
+using Unread = std::map<std::string, Status>;
+
 constexpr int kMostLooks = 3;
 
+Result<bool> reads_sound_copy(const Client& client, const std::string& host,
+                              const std::string& name, const std::string& digest) {
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
+  ASSIGN_OR_RETURN(const Templates copies, agent.check_templates({name}));
+  return std::ranges::any_of(copies, [&](const api::Template& copy) {
+    return copy.on_disk() && (digest.empty() ? !copy.untagged() : copy.digest() == digest);
+  });
+}
+
 Result<Templates> unused_on(const Client& client, const api::Host& host) {
-  const AgentClient agent = client.agent(host.name(), host.address());
+  const AgentClient agent = client.agent(host);
   ASSIGN_OR_RETURN(const api::Host figures, agent.get_host());
   if (figures.vms_arriving() > 0)
     return error(Code::kFailedPrecondition, "VMs are arriving on host {}", host.name());
@@ -31,14 +41,16 @@ Result<Templates> unused_on(const Client& client, const api::Host& host) {
       return pool.name() == copy.name() && pool.digest() == copy.digest();
     });
     copy.set_host(host.name());
-    if (!used && (copy.held() || copy.on_disk())) unused.push_back(std::move(copy));
+    if (!used && !copy.untagged() && (copy.held() || copy.on_disk()))
+      unused.push_back(std::move(copy));
   }
   return unused;
 }
 
 // Which of a template's unused copies to keep, if no live host would be left with one. A host that
 // is cordoned may be about to retire.
-Result<std::optional<std::string>> keeper_of(const Client& client, const Templates& unused) {
+Result<std::optional<std::string>> keeper_of(const Client& client, const Templates& unused,
+                                             Unread& unread) {
   ASSIGN_OR_RETURN(std::vector<HostEntry> holders,
                    client.registry().holders_of(unused.front().name()));
   const auto keeps = [&](const HostEntry& holder) {
@@ -49,8 +61,11 @@ Result<std::optional<std::string>> keeper_of(const Client& client, const Templat
   });
   for (const HostEntry& holder : holders) {
     const std::string& host = holder.record.name();
-    if (!has_sound_copy(client, host, unused.front().name(), unused.front().digest())) continue;
-    return keeps(holder) ? std::nullopt : std::optional(host);
+    if (unread.contains(host)) continue;
+    const Result<bool> sound =
+        reads_sound_copy(client, host, unused.front().name(), unused.front().digest());
+    if (!sound.ok()) unread[host] = sound.status();
+    if (sound.value_or(false)) return keeps(holder) ? std::nullopt : std::optional(host);
   }
   return unused.front().host();
 }
@@ -58,7 +73,7 @@ Result<std::optional<std::string>> keeper_of(const Client& client, const Templat
 // The templates that the host's VMs map, or are about to. One that does not answer has none only if
 // etcd gives it no VM.
 Result<Names> in_use_on(const Client& client, const api::Host& host) {
-  const AgentClient agent = client.agent(host.name(), host.address());
+  const AgentClient agent = client.agent(host);
   const Result<api::Host> figures = agent.get_host();
   const Result<api::Census> mapped = figures.ok() ? agent.survey({}) : figures.status();
   Names names;
@@ -92,6 +107,7 @@ Result<Names> dispensable_among(const Client& client, Names names) {
   };
   for (int look = 0; look < kMostLooks; ++look) {
     if (names.empty()) return names;
+    RETURN_IF_ERROR(check_nobody_awaited(client.store(), "tell that no VM maps a last copy"));
     ASSIGN_OR_RETURN(const Ownership before, read_owners());
     ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
     for (const Result<Names>& used :
@@ -113,7 +129,7 @@ void delete_copies(const Client& client, const Templates& copies, const PruneOrd
   const std::vector<Status> outcomes = map_in_parallel(copies, [&](const auto& copy) -> Status {
     if (order.dry_run) return ok();
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(copy.host()));
-    return agent.delete_template(copy.name(), dispensable.contains(copy.name()),
+    return agent.delete_template(copy.name(), dispensable.contains(copy.name()), copy.digest(),
                                  /*only_if_unused=*/true);
   });
   for (size_t i = 0; i < copies.size(); ++i) {
@@ -125,24 +141,14 @@ void delete_copies(const Client& client, const Templates& copies, const PruneOrd
   }
 }
 
-// Says which of the `copies` are left, to follow an error.
-std::string take_back(const Client& client, const api::FetchTemplateRequest& request,
-                      const Templates& copies) {
-  const std::vector<Status> outcomes = map_in_parallel(copies, [&](const auto& copy) -> Status {
-    ASSIGN_OR_RETURN(const AgentClient agent, client.agent(copy.host()));
-    return agent.undo_fetch(request);
-  });
-  std::map<std::string, Names> hosts;
-  for (size_t i = 0; i < copies.size(); ++i) {
-    hosts[outcomes[i].ok()                   ? "was taken back from"
-          : absl::IsUnavailable(outcomes[i]) ? "may have stayed on"
-                                             : "stays on"]
-        .insert(copies[i].host());
+Result<std::vector<records::Template>> recorded_on(const Client& client, const std::string& host) {
+  ASSIGN_OR_RETURN(const auto names, client.registry().templates_held_by(host));
+  std::vector<records::Template> recorded;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(TemplateCopies copies, client.registry().copies_of_template(name));
+    std::ranges::copy(copies.by_host[host].copies(), std::back_inserter(recorded));
   }
-  std::string text;
-  for (const auto& [fate, names] : hosts)
-    text += fmt::format("; it {} {}", fate, absl::StrJoin(names, ", "));
-  return text;
+  return recorded;
 }
 
 }  // namespace
@@ -156,50 +162,40 @@ Result<std::vector<api::Template>> list_templates(const Client& client) {
   for (const api::Host& host : hosts) {
     templates.insert(templates.end(), host.templates().begin(), host.templates().end());
   }
+  ASSIGN_OR_RETURN(const auto conflicted, client.registry().conflicted_templates());
+  for (api::Template& copy : templates) {
+    if (copy.untagged() || !(copy.held() || copy.on_disk())) continue;
+    copy.set_conflicted(std::ranges::count(conflicted, copy.name()) > 0);
+    if (copy.conflicted() && copy.on_disk())
+      copy.set_problem("conflicted: choose its bytes with `caravan template pick`");
+  }
   std::ranges::stable_sort(templates, {}, &api::Template::name);
   return templates;
 }
 
-Result<Templates> copy_template(const Client& client, const std::string& name,
-                                const std::vector<std::string>& hosts,
-                                uint64_t bandwidth_bits_per_s) {
-  RETURN_IF_ERROR(client.registry().find_template(name).status());
-  for (const std::string& host : hosts) RETURN_IF_ERROR(client.registry().host(host).status());
+Result<Picking> pick_template(const Client& client, const std::string& name,
+                              const std::string& digest) {
+  Picking picking;
+  ASSIGN_OR_RETURN(picking.meaning, client.registry().pick_template(name, digest));
+  ASSIGN_OR_RETURN(const TemplateCopies copies, client.registry().copies_of_template(name));
+  const auto holders = std::views::keys(copies.by_host);
+  const std::vector<std::string> hosts(holders.begin(), holders.end());
   api::FetchTemplateRequest request;
   request.set_name(name);
-  request.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
-  if (hosts.size() > 1) request.set_id(fresh_seed() | 1);
-  const auto copies = map_in_parallel(hosts, [&](const std::string& host) -> Result<api::Template> {
+  request.set_only_own(true);
+  const std::vector<Status> told = map_in_parallel(hosts, [&](const std::string& host) -> Status {
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
-    return agent.fetch_template(request);
+    return agent.fetch_template(request, picking.meaning.pages()).status();
   });
-
-  Templates made;
-  Status first_failure;
-  std::vector<std::string> failures;
-  for (const Result<api::Template>& copy : copies) {
-    first_failure.Update(copy.status());
-    if (copy.ok()) {
-      made.push_back(*copy);
-    } else {
-      failures.push_back(message_of(copy.status()));
-    }
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (!told[i].ok()) picking.untold.push_back(hosts[i]);
   }
-  if (failures.empty()) return made;
-  if (hosts.size() == 1) return first_failure;
-  return error(made.empty() ? first_failure.code() : Code::kFailedPrecondition,
-               "{} of {} hosts could get template {}, but {}{}", made.size(), hosts.size(), name,
-               absl::StrJoin(failures, "; and "), take_back(client, request, made));
+  return picking;
 }
 
 bool has_sound_copy(const Client& client, const std::string& host, const std::string& name,
                     const std::string& digest) {
-  const Result<AgentClient> agent = client.agent(host);
-  const Templates copies =
-      agent.ok() ? agent->check_templates({name}).value_or(Templates()) : Templates();
-  return std::ranges::any_of(copies, [&](const api::Template& copy) {
-    return copy.on_disk() && (digest.empty() || copy.digest() == digest);
-  });
+  return reads_sound_copy(client, host, name, digest).value_or(false);
 }
 
 Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except,
@@ -216,17 +212,43 @@ Result<std::vector<std::string>> lost_in_a_reboot(const Client& client, const Ag
   std::vector<std::string> lost;
   for (const api::Template& copy : copies) {
     if (copy.held() && !copy.on_disk() &&
-        !is_kept(client, copy.name(), agent.host()).value_or(false))
+        !is_kept(client, copy.name(), agent.host(), copy.digest()).value_or(false))
       lost.push_back(copy.name());
   }
   return lost;
 }
 
+Result<std::vector<std::string>> last_copies_on(const Client& client, const std::string& host) {
+  ASSIGN_OR_RETURN(const auto recorded, recorded_on(client, host));
+  Names last;
+  for (const records::Template& copy : recorded) {
+    ASSIGN_OR_RETURN(const bool kept, is_kept(client, copy.name(), host, copy.digest()));
+    if (!kept) last.insert(copy.name());
+  }
+  return std::vector(last.begin(), last.end());
+}
+
+Status drop_templates_of(const Client& client, const Incarnation& seized, bool force) {
+  Registry& registry = client.registry();
+  const auto vouches = [&](const std::string& host, const records::Template& copy) {
+    return has_sound_copy(client, host, copy.name(), copy.digest());
+  };
+  if (!force) {
+    ASSIGN_OR_RETURN(const auto recorded, recorded_on(client, seized.host));
+    for (const records::Template& copy : recorded)
+      RETURN_IF_ERROR(registry.drop_template_unless_last(seized, copy, vouches));
+  }
+  // Without force, only damaged records are left.
+  ASSIGN_OR_RETURN(const auto names, registry.templates_held_by(seized.host));
+  for (const std::string& name : names) RETURN_IF_ERROR(registry.drop_template(seized, name));
+  return ok();
+}
+
 Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
   if (!order.host.empty()) RETURN_IF_ERROR(client.registry().host(order.host).status());
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client, {order.selector}));
   std::erase_if(hosts, [&](const api::Host& host) {
-    return !matches(host, order.selector) || (!order.host.empty() && host.name() != order.host);
+    return !order.host.empty() && host.name() != order.host;
   });
   if (hosts.empty() && !order.selector.empty())
     return error(Code::kNotFound, "no host matches the selector; see `caravan host list`");
@@ -239,22 +261,41 @@ Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
     for (const api::Template& copy : unused.value_or(Templates()))
       by_name[copy.name()].push_back(copy);
   }
+  // Nothing goes from under a name whose bytes an operator has yet to pick, or has only just
+  // picked.
+  ASSIGN_OR_RETURN(const auto conflicted, client.registry().conflicted_templates());
+  std::erase_if(by_name, [&](const auto& each) {
+    const Templates& copies = each.second;
+    const auto differs = [&](auto& copy) { return copy.digest() != copies.front().digest(); };
+    if (std::ranges::count(conflicted, each.first) == 0 && std::ranges::none_of(copies, differs))
+      return false;
+    pruning.failures.push_back(
+        fmt::format("hosts disagree about template {}; see `caravan template pick`", each.first));
+    return true;
+  });
   std::map<std::string, std::optional<std::string>> keepers;
   Names last;
+  Unread unread;
   for (const auto& [name, unused] : by_name) {
-    ASSIGN_OR_RETURN(keepers[name], keeper_of(client, unused));
+    ASSIGN_OR_RETURN(keepers[name], keeper_of(client, unused, unread));
     if (order.force && keepers[name]) last.insert(name);
   }
   const Result<Names> unmapped = dispensable_among(client, last);
   if (!unmapped.ok()) pruning.failures.push_back(message_of(unmapped.status()));
   const Names dispensable = unmapped.value_or(Names());
   Templates doomed;
+  Names passed_over;
   for (const auto& [name, unused] : by_name) {
     for (const api::Template& copy : unused) {
       const bool stays = copy.host() == keepers[name] && !dispensable.contains(name);
-      (stays ? pruning.last_copies : doomed).push_back(copy);
+      if (!stays && unread.contains(copy.host())) {
+        passed_over.insert(copy.host());
+      } else {
+        (stays ? pruning.last_copies : doomed).push_back(copy);
+      }
     }
   }
+  for (const std::string& host : passed_over) pruning.failures.push_back(message_of(unread[host]));
   delete_copies(client, doomed, order, dispensable, pruning);
   return pruning;
 }

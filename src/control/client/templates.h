@@ -13,11 +13,14 @@ namespace caravan {
 // The templates on each host that answers, by name.
 Result<std::vector<api::Template>> list_templates(const Client& client);
 
-// Has each host fetch the template, at once. If one fails, the new copies are taken back, except
-// for those that somebody else may count on.
-Result<std::vector<api::Template>> copy_template(const Client& client, const std::string& name,
-                                                 const std::vector<std::string>& hosts,
-                                                 uint64_t bandwidth_bits_per_s);
+struct Picking {
+  records::Template meaning;
+  std::vector<std::string> untold;  // Holders that will find out before they next use the name.
+};
+
+// Gives the name to the bytes whose digest begins so, and tells the hosts that have any under it.
+Result<Picking> pick_template(const Client& client, const std::string& name,
+                              const std::string& digest);
 
 // The one rule for what counts as a copy: its host has just said that the file is on its disk, and
 // sound. An empty `digest` is any.
@@ -29,6 +32,11 @@ Result<bool> is_kept(const Client& client, const std::string& name, const std::s
 // The templates that the fleet would lose if that host rebooted. Without etcd, all that it has only
 // in memory.
 Result<std::vector<std::string>> lost_in_a_reboot(const Client& client, const AgentClient& agent);
+// The names under which the registry gives that host some bytes of which no other has a sound copy.
+Result<std::vector<std::string>> last_copies_on(const Client& client, const std::string& host);
+// Forgets the templates of a host that was seized. FAILED_PRECONDITION for a last copy, unless
+// `force`.
+Status drop_templates_of(const Client& client, const Incarnation& seized, bool force);
 
 struct PruneOrder {
   std::string host;  // Empty is any.

@@ -3,6 +3,7 @@
 // VMs as an operator sees them. The registry says which exist and who owns each, and the owner says
 // how it is doing. One that its owner cannot account for is LOST, with a note.
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -17,30 +18,24 @@ namespace caravan {
 inline constexpr size_t kMostOwnersAsked = 256;
 
 struct VmFilter {
-  std::string host;   // Their owner. Empty is any.
-  Selector selector;  // Of their owners.
-  Labels labels;      // Their own.
-  size_t limit = 0;   // The first so many by name. 0 is all.
+  std::string host;           // Their owner. Empty is any.
+  Selector selector;          // Of their owners.
+  Labels labels;              // Their own.
+  std::string template_name;  // What they were made from. Empty is any.
+  size_t limit = 0;           // The first so many by name. 0 is all.
   size_t most_asked = kMostOwnersAsked;
+  // Is told how many VMs `template_name` leaves out because nobody knows their template, if any.
+  std::function<void(size_t)> on_unknown_templates;
 };
 
 Result<std::vector<api::Vm>> list_vms(const Client& client, const VmFilter& filter = {});
 // In the order given, without repeats. NOT_FOUND if any does not exist.
 Result<std::vector<api::Vm>> show_vms(const Client& client, const std::vector<std::string>& names);
 
-// A move that etcd has forgotten.
-struct ForgottenMove {
-  records::Vm recorded;
-  records::Vm moved_to;
-  bool has_other_copy = false;  // Another host has one in quarantine, which may be the only one.
-};
-// Of the VMs that are recorded on other hosts, those that a listing follows to `host` and no
-// further, and those that were offered to it by a host that now has them in quarantine.
-Result<std::vector<ForgottenMove>> forgotten_moves_to(const Client& client,
-                                                      const std::string& host);
-
 // A VM that is moving is its migration's alone. The error names the migration.
 Status check_not_migrating(const api::Vm& vm);
+// The same, but it also fails for one that is lost or unknown.
+Status check_in_reach(const api::Vm& vm);
 
 Result<AgentClient> owner_of(const Client& client, const std::string& vm);
 
@@ -56,7 +51,7 @@ Result<std::vector<std::string>> delete_vms(const Client& client,
                                             const std::vector<std::string>& names, bool force,
                                             const AgentClient::Uids& meant = {});
 // Runs the copy that `host` has quarantined, unless another host has the VM or, without `force`,
-// does not answer.
+// may have it and does not say.
 Status revive_vm(const Client& client, const std::string& name, const std::string& host,
                  bool force);
 

@@ -4,6 +4,7 @@
 // the two agents' alone, and goes on without the caller.
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,14 +14,36 @@
 
 namespace caravan {
 
+// The room that a command's dry runs have found so far, which no destination has reserved.
+struct Bookings {
+  std::vector<std::pair<std::string, api::Census>> groups;  // With their destinations.
+  std::vector<std::pair<std::string, Bindings>> bound;
+};
+
+// For a move that is one of a command's several. Those that share `bookings` are placed in turn.
+struct Evacuation {
+  const std::set<std::string>* sources = nullptr;  // None of them takes VMs.
+  Bookings* bookings = nullptr;
+};
+
 struct DrainOrder {
   std::string source;
   std::vector<std::string> staying;
   api::MigrationOptions options;
-  bool split = false;  // If no single host fits, move separate groups.
+  bool split = false;  // If no single host fits, or only tightly, move separate groups.
   bool ignore_rules = false;
-  GivenUp given_up;  // Once it says so, nothing more is started or waited for.
+  GivenUp given_up;                // Once it says so, nothing more is started or waited for.
+  std::vector<std::string> going;  // If there are any, only they move, and nothing is cordoned.
+  std::string destination;         // If there is one, it stands for all the neighbours.
+  Evacuation among;
 };
+
+// Where rules bind VMs, on the source and on the hosts to which the order may send any.
+Result<RuleMap> rules_for(const Client& client, const DrainOrder& order);
+// The hosts to which the order may send `group`, the best first.
+Result<std::vector<api::Host>> neighbours_for(const Client& client, const DrainOrder& order,
+                                              const api::Census& group,
+                                              const std::set<std::string>& left_out = {});
 
 // Has the source's agent start it, unless a rule forbids that. Then it is REFUSED, like any other.
 Result<api::Migration> start_migration(const Client& client, const std::string& source,
@@ -31,6 +54,7 @@ struct PlacedDrain {
   api::Placement placement;
   // One, or one for each group of a split. Each is past admission, if only by being refused.
   std::vector<api::Migration> migrations;
+  std::vector<api::Host> neighbours;  // As they were last seen.
 };
 
 // Tries the source's neighbours, the best first, until one admits the group.
@@ -39,25 +63,5 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order);
 // Starts the drain towards one host, and waits for that host's answer.
 Result<api::Migration> offer_drain(const Client& client, const DrainOrder& order,
                                    const std::string& destination);
-
-// What a drain has left on its source.
-struct Remains {
-  std::vector<std::string> vms;          // That it runs, or has copies of.
-  std::vector<std::string> migrations;   // That may yet bring it others.
-  std::vector<std::string> lost_vms;     // That were its own, and gone before they could move.
-  std::vector<std::string> unknown_vms;  // That etcd gives it, and that only another host may have.
-  std::vector<std::string> templates;    // Whose last copy is only in its memory.
-
-  bool empty() const { return vms.empty() && migrations.empty() && templates.empty(); }
-};
-
-// From the agent, from the registry, or from both. It fails if neither answers. An agent that has
-// yet to act on a commit is waited for, and it fails too if that takes more than a few seconds. If
-// the agent is silent, it fails unless the VMs that have `moved` are seen to run, and each last
-// copy of a template is among those that were `read` during the drain (file_watch.h).
-Result<Remains> look_for_remains(const Client& client, const std::string& source,
-                                 const AgentClient& agent,
-                                 const std::vector<std::string>& moved = {},
-                                 const std::vector<api::Template>& read = {});
 
 }  // namespace caravan

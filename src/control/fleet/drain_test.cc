@@ -1,4 +1,5 @@
 #include "control/fleet/drain.h"
+#include "control/fleet/remains.h"
 
 #include <grpcpp/create_channel.h>
 #include <grpcpp/server_builder.h>

@@ -2,11 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <unordered_map>
 #include <utility>
 
 #include "base/ids.h"
+#include "control/client/hosts.h"
+#include "control/client/release.h"
 #include "control/fleet/cordon.h"
 #include "control/fleet/placement.h"
+#include "control/fleet/schedule.h"
+#include "control/fleet/window.h"
 
 namespace caravan {
 namespace {
@@ -17,108 +22,315 @@ constexpr double kUsualLinkBitsPerS = 1e9;
 // A link carries 0.954 of its rate, and a drain takes a few per cent over that floor.
 constexpr double kUsefulShare = 0.9;
 
-// The source keeps the templates that it holds, and the destination gains whatever it lacked.
-void move_vms(api::Host& from, api::Host& to) {
-  to.set_frames_used(to.frames_used() + need_bytes(estimate_footprint(from), to) / kPageBytes);
-  to.set_vms(to.vms() + from.vms());
-  from.clear_vms();
-  from.clear_frames_used();
-  for (const api::Template& image : std::exchange(*from.mutable_templates(), {})) {
-    if (std::ranges::count(to.templates(), image.name(), &api::Template::name) == 0) {
-      *to.add_templates() = image;
-      to.mutable_templates()->rbegin()->set_held(false);
-    }
-    if (!image.held()) continue;
-    *from.add_templates() = image;
-    from.set_frames_used(from.frames_used() + image.frames());
-  }
-}
+// Each site is played as a roll of its own, so that an event costs nothing at the other sites.
+struct Site {
+  api::Roll roll;
+  Fleet fleet;
+  // A host that has not been surveyed has one guest here, which stands for all its VMs.
+  Surveys groups;
+  bool surveyed = false;
+  bool wants_surveys = false;
+  int64_t rank = 0;  // Among those that may have a turn to take.
+  uint32_t pending = 0;
+  uint32_t under_way = 0;
+  std::shared_ptr<Chains> chains;  // Unless the last turn or ending was of another kind.
+};
 
-// No host has such a name.
-std::string lodgers_of(const std::string& host) { return "lodgers of " + host; }
+std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet) {
+  const Neighbourhoods neighbourhoods(fleet | std::views::values);
+  std::map<Neighbourhoods::Key, size_t> numbers;
+  std::vector<Site> sites;
+  for (const RollHost& member : roll.hosts()) {
+    const auto [number, fresh] =
+        numbers.try_emplace(neighbourhoods.of(fleet.at(member.name())), sites.size());
+    if (fresh) {
+      api::RollOptions& options = *sites.emplace_back().roll.mutable_options();
+      options.set_max_per_site(roll.options().max_per_site());
+      options.set_max_failures(roll.hosts_size());
+    }
+    *sites[number->second].roll.add_hosts() = member;
+    sites[number->second].wants_surveys |= member.has_lodgers();
+  }
+  for (const auto& [name, host] : fleet) {
+    const auto number = numbers.find(neighbourhoods.of(host));
+    if (number != numbers.end()) sites[number->second].fleet[name] = host;
+  }
+  return sites;
+}
 
 class DryRun {
  public:
-  DryRun(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time)
-      : roll_(std::move(roll)),
-        fleet_(std::move(fleet)),
+  DryRun(const api::Roll& roll, const Fleet& fleet, RuleMap rules, Surveys surveys,
+         Duration service_time)
+      : roll_(roll),
+        sites_(sites_of(roll, fleet)),
         rules_(std::move(rules)),
         service_ms_(service_time / 1ms) {
-    for (const auto& [name, host] : fleet_) {
-      if (host.vms() > 0) groups_[name] = {.home = host, .host = name};
+    for (Site& site : sites_) {
+      for (const auto& [name, host] : site.fleet) {
+        site.surveyed |= surveys.contains(name);
+        api::Census& group = site.groups[name] = std::move(surveys[name]);
+        if (!group.guests().empty() || host.vms() == 0) continue;
+        group = estimate_footprint(host);
+        group.mutable_guests(0)->set_name("all of " + name);  // No VM has such a name.
+        Guest& all = guests_["all of " + name] = {.vms = host.vms()};
+        for (const Binding& binding : rules_.on(name)) all.bound.insert(binding.vm);
+      }
     }
-    roll_.mutable_options()->set_retries(0);
-    roll_.mutable_options()->set_max_failures(roll_.hosts_size());
+    const Neighbourhoods neighbourhoods(fleet | std::views::values);
+    for (const Site& site : sites_) {
+      for (const auto& [name, host] : site.fleet) {
+        if (takes_vms(host) && host.vms() == 0 && !neighbourhoods.is_alone(host))
+          forecast_.set_spares(forecast_.spares() + 1);
+      }
+    }
   }
 
-  // The VMs that `origin` had were put on `host` before the model began.
-  void lodge(const RollHost& origin, const std::string& host) {
-    const auto all = groups_.find(host);
-    if (all == groups_.end() || std::cmp_less_equal(all->second.home.vms(), origin.lodgers_size()))
-      return;
-    api::Host& hosts_own = all->second.home;
-    Group& lodgers = groups_[lodgers_of(origin.name())] = all->second;
-    lodgers.home.set_vms(origin.lodgers_size());
-    hosts_own.set_vms(hosts_own.vms() - origin.lodgers_size());
-  }
-
-  api::RollForecast play() && {
-    forecast_.set_spares(std::ranges::count_if(fleet_, [&](const auto& entry) {
-      const api::Host& host = entry.second;
-      return host.state() == api::Host::READY && host.vms() == 0 && is_at_a_site(host);
-    }));
+  api::RollForecast play() {
     forecast_.set_most_vms_before(most_vms());
-    while (advance(roll_, fleet_, rules_, date_ms()), !is_over(roll_)) {
-      for (const RollHost& host : roll_.hosts()) {
-        if (is_under_way(host) && !steps_.contains(host.name())) begin_step(host);
+    unavailable_ = count_hosts(roll_, RollHost::INTERRUPTED);
+    for (Site& site : sites_) look_over(site);
+    const Result<Window> window = Window::parse(roll_.options().window());
+    while (!ends_.empty() || may_begin()) {
+      const int64_t opens_ms =
+          now_ms_ + (window.ok() ? window->opens_at(date_ms()) - date_ms() : 0);
+      if (may_begin() &&
+          (opens_ms == now_ms_ || ends_.empty() || opens_ms < ends_.begin()->first)) {
+        now_ms_ = opens_ms;
+        offer_turn();
+      } else {
+        end_next_steps();
       }
-      end_next_steps();
     }
-    for (const RollHost& host : roll_.hosts()) {
-      if (host.step() == RollHost::SKIPPED) {
-        forecast_.add_skipped(host.name());
-      } else if (host.step() != RollHost::DONE) {
-        forecast_.add_stranded(host.name());
-      }
-    }
-    for (const auto& [name, group] : groups_) {
-      if (group.moves > 0) forecast_.set_vms_moved(forecast_.vms_moved() + group.home.vms());
-      if (group.moves > 1)
-        forecast_.set_vms_moved_again(forecast_.vms_moved_again() + group.home.vms());
-    }
-    forecast_.set_most_vms_after(most_vms());
-    forecast_.set_seconds(to_seconds(now_ms_ * 1ms));
-    forecast_.set_spares_needed(
-        drains_ == 0 ? 0 : std::max<size_t>(roll_.sites_size(), chains_needed()));
+    sum_up();
     return std::move(forecast_);
   }
 
+  std::vector<std::string> hosts_to_survey() const {
+    std::vector<std::string> names;
+    for (const Site& site : sites_) {
+      for (const auto& [name, host] : site.fleet) {
+        if (site.wants_surveys && host.state() != api::Host::UNREACHABLE) names.push_back(name);
+      }
+    }
+    return names;
+  }
+
  private:
-  // The VMs that a host had at the start.
-  struct Group {
-    api::Host home;
-    std::string host;
+  struct Guest {
+    uint32_t vms = 1;
+    VmNames bound;  // Those that it stands for, and that rules select.
     int moves = 0;
   };
 
+  struct Move {
+    std::string from;
+    std::string to;
+    VmNames vms;
+  };
+
   struct Step {
+    Site* site;
     int64_t ends_ms;
+    bool moving;
     Status result;
-    std::string destination;
-    int wave = -1;  // Of a drain.
+    std::vector<Move> moves;
+    int wave = -1;
   };
 
   // To a roll, the time 0 means never.
   int64_t date_ms() const { return roll_.started_unix_ms() + now_ms_ + 1; }
 
-  bool is_at_a_site(const api::Host& host) const {
-    return std::ranges::binary_search(roll_.sites(), site_of(host));
+  bool may_begin() const {
+    return !ready_.empty() && moving_ < roll_.options().max_parallel() &&
+           unavailable_ < most_unavailable(roll_.options());
+  }
+
+  // Lets the site with the most left to do begin one host.
+  void offer_turn() {
+    Site& site = *ready_.extract(ready_.begin()).value().second;
+    const bool must_wait = site.pending == 0 || (site.chains && site.chains->waits_for_a_spare());
+    if (must_wait && site.under_way > 0) return;
+    const std::optional<Turn> turn = site.chains ? site.chains->take_turn() : std::nullopt;
+    if (!turn) return plan_afresh(site);
+    begin(site.roll, *turn, site.fleet, date_ms());
+    begin_step(site, *find_host(site.roll, turn->host));
+    --site.pending;
+    note_change(site);
+  }
+
+  void plan_afresh(Site& site) {
+    const int64_t unavailable = count_unavailable(site.roll);
+    api::RollOptions& limits = *site.roll.mutable_options();
+    limits.set_max_parallel(unavailable + 1);
+    const auto go_on = [&](const Surveys* surveys) {
+      return advance(site.roll, site.fleet, rules_, date_ms(), surveys).empty();
+    };
+    if (const Surveys none; !go_on(site.surveyed ? &site.groups : &none)) {
+      site.wants_surveys = true;
+      go_on(nullptr);
+    }
+    for (RollHost& host : *site.roll.mutable_hosts()) {
+      if (host.has_lodgers() && host.lodgers().empty() && host.step() <= RollHost::DRAINING)
+        name_lodgers(host, names_in(site.groups[host.name()]), all_lodgers(site.roll));
+    }
+    site.chains = std::make_shared<Chains>(site.roll, site.fleet, rules_,
+                                           site.surveyed ? &site.groups : nullptr);
+    site.pending = count_hosts(site.roll, RollHost::PENDING);
+    if (count_unavailable(site.roll) > unavailable) look_over(site);
+  }
+
+  void look_over(Site& site) {
+    for (const RollHost& host : site.roll.hosts()) {
+      if (is_under_way(host) && !steps_.contains(host.name())) begin_step(site, host);
+    }
+    site.pending = count_hosts(site.roll, RollHost::PENDING);
+    note_change(site);
+  }
+
+  void note_change(Site& site) {
+    ready_.erase({site.rank, &site});
+    site.rank = -int64_t{site.pending};
+    ready_.insert({site.rank, &site});
+  }
+
+  void begin_step(Site& site, const RollHost& member) {
+    Step& step = steps_[member.name()] = {&site, now_ms_, is_moving(member)};
+    api::Host& host = site.fleet.at(member.name());
+    if (member.step() == RollHost::RETURNING) {
+      step.ends_ms += service_ms_;
+      if (has_only_a_rolls_cordon(host)) host.set_state(api::Host::READY);
+    } else if (member.step() == RollHost::REFILLING) {
+      step.result = refill(step, member);
+    } else if (member.step() == RollHost::DRAINING) {
+      step.result = drain(step, member);
+    }
+    moving_ += step.moving ? 1 : 0;
+    ++unavailable_;
+    ++site.under_way;
+    ends_.emplace(step.ends_ms, member.name());
+  }
+
+  Status drain(Step& step, const RollHost& member) {
+    const std::string& name = member.name();
+    RETURN_IF_ERROR(check_same_api(name, step.site->fleet.at(name).version()));
+    const api::Census& group = step.site->groups[name];
+    if (group.guests().empty()) {
+      add_move(step, {name});
+      return ok();
+    }
+    ++drains_;
+    if (step.site->fleet.contains(member.destination()))
+      add_move(step, {name, member.destination(), names_in(group)}).set_tight(member.tight());
+    for (const api::Placement::Group& part : member.split()) {
+      const VmNames vms = names_in(part_of(group, VmNames(part.vms().begin(), part.vms().end())));
+      if (vms.empty() || !step.site->fleet.contains(part.destination())) continue;
+      api::RollForecast::Move& move = add_move(step, {name, part.destination(), vms});
+      move.set_tight(part.tight());
+      move.mutable_vms()->Assign(vms.begin(), vms.end());
+    }
+    drains_ms_ += step.moves.empty() ? sending_ms(group, {}) : step.ends_ms - now_ms_;
+    if (step.moves.empty() && roll_.options().to_disk()) {
+      add_move(step, {name}).set_to_disk(true);
+      return ok();
+    }
+    return step.moves.empty() ? error(Code::kResourceExhausted, "no room") : ok();
+  }
+
+  Status refill(Step& step, const RollHost& member) {
+    Site& site = *step.site;
+    const RollHost* const origin = find_host(site.roll, member.refill_from());
+    if (origin == nullptr) return ok();
+    const VmNames lodgers(origin->lodgers().begin(), origin->lodgers().end());
+    Surveys parts;
+    for (const auto& [owner, group] : site.groups) {
+      if (api::Census part = part_of(group, lodgers); !part.guests().empty())
+        parts[owner] = std::move(part);
+    }
+    api::Host host = site.fleet.at(member.name());
+    for (const auto& [owner, part] : parts) {
+      const bool alone = part.guests_size() == site.groups[owner].guests_size();
+      if (owner == host.name() || (alone && parts.size() == 1)) continue;
+      if (!assess(part, host).fits()) {
+        site.wants_surveys = true;
+        return error(Code::kResourceExhausted, "no room");
+      }
+      add_move(step, {owner, host.name(), names_in(part)}).set_refill(true);
+      arrive(host, part);
+    }
+    return ok();
+  }
+
+  // It follows the step's other moves.
+  api::RollForecast::Move& add_move(Step& step, Move move) {
+    step.wave = next_wave_;
+    if (forecast_.waves_size() == step.wave) forecast_.add_waves();
+    api::RollForecast::Move& shown = *forecast_.mutable_waves(step.wave)->add_moves();
+    shown.set_host(move.from);
+    shown.set_destination(move.to);
+    shown.set_starts_after_s(to_seconds(step.ends_ms * 1ms));
+    if (move.vms.empty()) return shown;
+    step.ends_ms +=
+        sending_ms(part_of(step.site->groups[move.from], move.vms), step.site->fleet.at(move.to));
+    step.moves.push_back(std::move(move));
+    return shown;
+  }
+
+  int64_t sending_ms(const api::Census& group, const api::Host& destination) const {
+    const double bits = 8 * static_cast<double>(need_bytes(group, destination));
+    return from_seconds(bits / assumed_bits_per_s(roll_.options().migration())) / 1ms + 1;
+  }
+
+  void carry_out(Site& site, const Move& move) {
+    api::Host& from = site.fleet.at(move.from);
+    api::Host& to = site.fleet.at(move.to);
+    uint32_t vms = 0;
+    for (const std::string& name : move.vms) {
+      Guest& guest = guests_[name];
+      ++guest.moves;
+      vms += guest.vms;
+      rules_.move(guest.bound, move.from, move.to);
+    }
+    rules_.move(move.vms, move.from, move.to);
+    const std::pair counts(from.vms() - std::min(from.vms(), vms), to.vms() + vms);
+    arrive(to, site.groups[move.to], depart(from, site.groups[move.from], move.vms));
+    from.set_vms(counts.first);
+    to.set_vms(counts.second);
+  }
+
+  void end_next_steps() {
+    now_ms_ = last_end_ms_ = ends_.begin()->first;
+    while (!ends_.empty() && ends_.begin()->first == now_ms_) {
+      const std::string name = ends_.extract(ends_.begin()).mapped();
+      const Step step = std::move(steps_.extract(name).mapped());
+      for (const Move& move : step.moves) carry_out(*step.site, move);
+      next_wave_ = std::max(next_wave_, step.wave + 1);
+      moving_ -= step.moving ? 1 : 0;
+      --unavailable_;
+      note_end(*step.site, name, step.result);
+    }
+  }
+
+  void note_end(Site& site, const std::string& name, const Status& result) {
+    --site.under_way;
+    const RollHost& member = *find_host(site.roll, name);
+    const RollHost* const taker = find_host(site.roll, member.destination());
+    if (!result.ok() || member.step() == RollHost::REFILLING || !member.split().empty() ||
+        (taker != nullptr && taker->step() != RollHost::DONE))
+      site.chains.reset();
+    end_step(site.roll, site.fleet.at(name), result, date_ms());
+    if (is_under_way(member)) {
+      begin_step(site, member);
+    } else if (site.chains) {
+      site.chains->note_done(site.fleet.at(name), member);
+    }
+    note_change(site);
   }
 
   uint32_t most_vms() const {
     uint32_t most = 0;
-    for (const auto& [name, host] : fleet_) {
-      if (is_at_a_site(host)) most = std::max(most, host.vms());
+    for (const Site& site : sites_) {
+      for (const auto& [name, host] : site.fleet) most = std::max(most, host.vms());
     }
     return most;
   }
@@ -132,97 +344,43 @@ class DryRun {
         std::min<double>(std::ceil(chains), std::min(most_unavailable(roll_.options()), drains_)));
   }
 
-  void begin_step(const RollHost& host) {
-    Step& step = steps_[host.name()] = {.ends_ms = now_ms_};
-    if (host.step() == RollHost::RETURNING) {
-      step.ends_ms += service_ms_;
-      api::Host& serviced = fleet_.at(host.name());
-      if (has_only_a_rolls_cordon(serviced)) serviced.set_state(api::Host::READY);
-    }
-    if (host.step() == RollHost::REFILLING) {
-      const auto lodged = groups_.find(lodgers_of(host.refill_from()));
-      refill(step, host.name(),
-             lodged != groups_.end() ? lodged->second : groups_[host.refill_from()]);
-    }
-    if (host.step() != RollHost::DRAINING) return;
-
-    const api::Host& source = fleet_.at(host.name());
-    step.destination = host.destination();
-    if (source.vms() > 0) {
-      const int64_t length = drain_ms(source, step.destination);
-      ++drains_;
-      drains_ms_ += length;
-      if (step.destination.empty()) {
-        step.result = error(Code::kResourceExhausted, "no room");
-        return;
+  void sum_up() {
+    uint32_t done = 0;
+    for (const Site& site : sites_) {
+      for (const RollHost& host : site.roll.hosts()) {
+        if (host.step() == RollHost::SKIPPED) {
+          forecast_.add_skipped(host.name());
+        } else if (host.step() != RollHost::DONE) {
+          forecast_.add_stranded(host.name());
+        } else {
+          ++done;
+          if (host.has_lodgers()) forecast_.add_not_refilled(host.name());
+        }
       }
-      step.ends_ms += length;
     }
-    add_move(step, host.name(), step.destination);
-  }
-
-  // Nothing that comes later depends on the hosts' memory, so only their VMs are counted.
-  void refill(Step& step, const std::string& spare, Group& group) {
-    const uint32_t vms = group.home.vms();
-    if (group.host.empty() || fleet_.at(group.host).vms() == vms) return;
-    step.ends_ms += drain_ms(group.home, spare);
-    add_move(step, group.host, spare).set_refill(true);
-    fleet_.at(group.host).set_vms(fleet_.at(group.host).vms() - vms);
-    fleet_.at(spare).set_vms(vms);
-    group.host = spare;
-    ++group.moves;
-  }
-
-  api::RollForecast::Move& add_move(Step& step, const std::string& from, const std::string& to) {
-    step.wave = next_wave_;
-    if (forecast_.waves_size() == step.wave) forecast_.add_waves();
-    api::RollForecast::Move& move = *forecast_.mutable_waves(step.wave)->add_moves();
-    move.set_host(from);
-    move.set_destination(to);
-    move.set_starts_after_s(to_seconds(now_ms_ * 1ms));
-    return move;
-  }
-
-  void drain(const std::string& from, const std::string& to) {
-    move_vms(fleet_.at(from), fleet_.at(to));
-    rules_.move_all(from, to);
-    for (auto& [name, group] : groups_) {
-      if (group.host != from) continue;
-      group.host = to;
-      ++group.moves;
+    for (const auto& [name, guest] : guests_) {
+      if (guest.moves > 0) forecast_.set_vms_moved(forecast_.vms_moved() + guest.vms);
+      if (guest.moves > 1) forecast_.set_vms_moved_again(forecast_.vms_moved_again() + guest.vms);
     }
+    forecast_.set_hosts_serviced(done - count_hosts(roll_, RollHost::DONE));
+    forecast_.set_most_vms_after(most_vms());
+    forecast_.set_seconds(to_seconds(last_end_ms_ * 1ms));
+    forecast_.set_spares_needed(
+        drains_ == 0 ? 0 : std::max<size_t>(roll_.sites_size(), chains_needed()));
   }
 
-  int64_t drain_ms(const api::Host& source, const std::string& destination) const {
-    const uint64_t bytes = need_bytes(estimate_footprint(source),
-                                      destination.empty() ? api::Host() : fleet_.at(destination));
-    const double bits_per_s = assumed_bits_per_s(roll_.options().migration());
-    return from_seconds(static_cast<double>(bytes) * 8 / bits_per_s) / 1ms + 1;
-  }
-
-  void end_next_steps() {
-    std::vector<int64_t> events_ms;
-    for (const auto& [name, step] : steps_) events_ms.push_back(step.ends_ms);
-    if (roll_.opens_unix_ms() != 0)
-      events_ms.push_back(now_ms_ + roll_.opens_unix_ms() - date_ms());
-    if (!events_ms.empty()) now_ms_ = std::ranges::min(events_ms);
-    std::erase_if(steps_, [&](const auto& entry) {
-      const auto& [name, step] = entry;
-      if (step.ends_ms > now_ms_) return false;
-      if (!step.destination.empty()) drain(name, step.destination);
-      next_wave_ = std::max(next_wave_, step.wave + 1);
-      end_step(roll_, fleet_.at(name), step.result, date_ms());
-      return true;
-    });
-  }
-
-  api::Roll roll_;
-  Fleet fleet_;
+  const api::Roll& roll_;
+  std::vector<Site> sites_;
   RuleMap rules_;
-  std::map<std::string, Group> groups_;
   const int64_t service_ms_;
+  std::unordered_map<std::string, Guest> guests_;
   int64_t now_ms_ = 0;
+  int64_t last_end_ms_ = 0;
+  std::set<std::pair<int64_t, Site*>> ready_;
   std::map<std::string, Step> steps_;
+  std::multimap<int64_t, std::string> ends_;
+  uint32_t moving_ = 0;
+  uint32_t unavailable_ = 0;
   int next_wave_ = 0;  // A wave is the drains that begin once one of the wave before has ended.
   uint32_t drains_ = 0;
   int64_t drains_ms_ = 0;
@@ -231,23 +389,26 @@ class DryRun {
 
 }  // namespace
 
-api::RollForecast forecast(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time) {
-  return DryRun(std::move(roll), std::move(fleet), std::move(rules), service_time).play();
+// A first play by the figures alone shows at which sites they do not suffice.
+api::RollForecast forecast(const api::Roll& roll, Fleet fleet, const RuleMap& rules,
+                           Duration service_time, const Surveyor& survey) {
+  DryRun rough(roll, fleet, rules, {}, service_time);
+  api::RollForecast plan = rough.play();
+  const std::vector<std::string> doubtful = rough.hosts_to_survey();
+  if (doubtful.empty() || !survey) return plan;
+  Surveys surveys = survey(fleet, doubtful);
+  return DryRun(roll, fleet, rules, std::move(surveys), service_time).play();
 }
 
-api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time,
-                                const std::map<std::string, std::string>& lodgings,
-                                int64_t now_ms) {
+api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, const RuleMap& rules,
+                                Duration service_time, const Surveyor& survey, int64_t now_ms) {
   if (!roll.runner_alive()) take_over(roll, "");
   if (!resume_roll(roll).ok()) return {};
   roll.set_started_unix_ms(now_ms);
   // In the model no host waits for a retry, and those that are being serviced come back.
   for (RollHost& member : *roll.mutable_hosts()) {
-    if (!fleet.contains(member.destination())) member.clear_destination();
     member.clear_retry_unix_ms();
     member.clear_absent_since_unix_ms();
-  }
-  for (const RollHost& member : roll.hosts()) {
     const auto [known, deleted] = fleet.try_emplace(member.name());
     api::Host& host = known->second;
     if (deleted) {
@@ -258,11 +419,7 @@ api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, RuleMap rules, Dura
       host.set_state(api::Host::READY);
     }
   }
-  DryRun model(roll, std::move(fleet), std::move(rules), service_time);
-  for (const RollHost& member : roll.hosts()) {
-    if (lodgings.contains(member.name())) model.lodge(member, lodgings.at(member.name()));
-  }
-  return std::move(model).play();
+  return forecast(roll, std::move(fleet), rules, service_time, survey);
 }
 
 double assumed_bits_per_s(const api::MigrationOptions& options) {

@@ -1,17 +1,27 @@
 #pragma once
 
+#include <functional>
+
 #include "base/clock.h"
 #include "control/fleet/roll.h"
 
 namespace caravan {
 
+// Surveys these hosts, and may correct their figures.
+using Surveyor = std::function<Surveys(Fleet&, const std::vector<std::string>&)>;
+
 // Plays a new roll through, with its own state machine, on a model of the fleet. In the model a
-// drain takes what the link needs for the host's published figures, and nothing fails.
-api::RollForecast forecast(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time);
-// The same for what is left of a roll that is stored, once it is taken over and goes on. `lodgings`
-// says where the VMs of each host that has lodgers are now.
-api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time,
-                                const std::map<std::string, std::string>& lodgings, int64_t now_ms);
+// move takes what the link needs for its frames, and fails only if they do not fit.
+api::RollForecast forecast(const api::Roll& roll, Fleet fleet, const RuleMap& rules,
+                           Duration service_time, const Surveyor& survey = {});
+// The same for what is left of a roll that is stored, once it is taken over and goes on.
+api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, const RuleMap& rules,
+                                Duration service_time, const Surveyor& survey, int64_t now_ms);
+
+// Whether it has hosts to service, and can service none of them.
+inline bool is_futile(const api::RollForecast& plan) {
+  return plan.hosts_serviced() == 0 && plan.stranded_size() + plan.skipped_size() > 0;
+}
 
 // The rate at which a drain is taken to move frames, since no link is measured beforehand.
 double assumed_bits_per_s(const api::MigrationOptions& options);

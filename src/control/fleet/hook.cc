@@ -8,11 +8,15 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <thread>
 
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/process.h"
+#include "base/random.h"
+#include "base/units.h"
+#include "control/fleet/hook_processes.h"
 #include "registry/validation.h"
 
 namespace caravan {
@@ -63,15 +67,30 @@ bool follow(Tail& tail, pid_t child, Duration patience) {
   const Result<Fd> process = watch_process(child);
   if (!process.ok()) return patience == Duration::max();
   pollfd ended{.fd = process->get(), .events = POLLIN};
-  for (; ::poll(&ended, 1, kLookInterval / 1ms) <= 0; tail.catch_up()) {
-    if (patience != Duration::max() && (patience -= kLookInterval) <= 0ms) return false;
+  for (const Instant began = Clock::now(); ::poll(&ended, 1, kLookInterval / 1ms) <= 0;
+       tail.catch_up()) {
+    if (Clock::now() - began >= patience) return false;
   }
   return true;
 }
 
+void stop(Tail& tail, HookProcesses processes) {
+  const Instant deadline = Clock::now() + 10s;
+  processes.look();
+  processes.send(SIGTERM);
+  // One that waits for a disk, or is another user's, may outlast even SIGKILL.
+  for (int kills = 0; kills < 10 && processes.look(); std::this_thread::sleep_for(100ms)) {
+    tail.catch_up();
+    if (Clock::now() < deadline) continue;
+    processes.send(SIGKILL);
+    ++kills;
+  }
+}
+
 // The hook writes to a pipe, because a file would be emptied by each `>/dev/stderr`. Its reader is
 // a `cat` of its own, because the hook would die with that reader if this process did.
-Status run_and_follow(const std::vector<std::string>& command, const LineSink& on_line) {
+Status run_and_follow(const std::vector<std::string>& command, const std::string& mark,
+                      Duration limit, const LineSink& on_line) {
   constexpr int kNull = SpawnOptions::kDevNull;
   ASSIGN_OR_RETURN(const Fd output, create_memory_file("hook", 0));
   ::fcntl(output.get(), F_SETFL, O_APPEND);
@@ -87,7 +106,8 @@ Status run_and_follow(const std::vector<std::string>& command, const LineSink& o
   writing = Fd();
 
   Tail tail(output, on_line);
-  if (child.ok()) follow(tail, *child, Duration::max());
+  const bool overdue = child.ok() && !follow(tail, *child, limit);
+  if (overdue) stop(tail, {*child, mark});
   const int code = child.ok() ? wait_for_exit(*child) : 0;
   // Something that the hook has left running may keep the pipe open.
   pollfd pipe{.fd = reading.get()};
@@ -99,6 +119,12 @@ Status run_and_follow(const std::vector<std::string>& command, const LineSink& o
   tail.catch_up();
   tail.end_line();
   RETURN_IF_ERROR(child.status());
+  if (overdue) {
+    return error(Code::kDeadlineExceeded,
+                 "its hook was stopped at the --hook-timeout of {}, and what that began on the "
+                 "host may go on",
+                 format_duration(limit));
+  }
   return code == 0 ? ok() : error(Code::kInternal, "its hook exited with {}", code);
 }
 
@@ -133,15 +159,24 @@ std::string seal_of(const api::Roll& roll, const Security& security) {
   return absl::BytesToHexString({reinterpret_cast<const char*>(seal.data()), seal.size()});
 }
 
-HookEnding run_hook(const std::string& command, const std::string& host, const LineSink& on_line) {
+Status check_restart_is_stated(const api::RollOptions& options) {
+  if (options.exec().empty() || options.expect_restart() || options.no_restart()) return ok();
+  return invalid(
+      "say whether the hook reboots its host: --expect-restart waits for the reboot before the "
+      "host gets VMs again, and --no-restart gives it VMs as soon as the hook has returned");
+}
+
+HookEnding run_hook(const std::string& command, const std::string& host, Duration limit,
+                    const LineSink& on_line) {
   std::vector<std::string> last;
   const auto keep = [&](const std::string& line) {
     on_line(line);
     if (last.size() == kLinesKept) last.erase(last.begin());
     last.push_back(printable(line.substr(0, kLineBytesKept)));
   };
-  Status result =
-      run_and_follow({"env", "CARAVAN_HOST=" + host, "sh", "-c", command, "hook", host}, keep);
+  const std::string mark = fmt::format("CARAVAN_HOOK={:016x}", fresh_seed());
+  Status result = run_and_follow(
+      {"env", "CARAVAN_HOST=" + host, mark, "sh", "-c", command, "hook", host}, mark, limit, keep);
   return {std::move(result), std::move(last)};
 }
 

@@ -9,12 +9,19 @@
 
 #include "base/units.h"
 #include "control/client/hosts.h"
+#include "control/client/local_client.h"
 #include "control/client/migrations.h"
+#include "control/client/parallel.h"
+#include "control/client/release.h"
 #include "control/client/templates.h"
 #include "control/fleet/cordon.h"
 #include "control/fleet/drain.h"
+#include "control/fleet/hook.h"
 #include "control/fleet/roll.h"
 #include "control/fleet/roll_store.h"
+#include "registry/generation.h"
+#include "registry/keys.h"
+#include "registry/validation.h"
 
 namespace caravan {
 namespace {
@@ -32,6 +39,8 @@ class Poll {
 };
 
 Status called_off() { return error(Code::kCancelled, "it was called off"); }
+
+bool is_on_disk(const api::Vm& vm) { return vm.has_save() || vm.state() == api::Vm::STOPPED; }
 
 // A holder that is away for its own maintenance will be held to the template when it returns. An
 // agent corrects the registry before it answers, so the last holder to return sees the loss.
@@ -81,15 +90,6 @@ bool has_restarted(const api::RollHost& host, const api::HostCheck& check, int64
                              since_end < kRebootBeginsMs ? since_end : since_start);
 }
 
-// Whether etcd knows how that hook has ended, or has told the operator that nobody does.
-bool is_on_record(const Client& client, const std::string& name, const api::HookClaim& claim) {
-  Result<StoredRoll> stored = read_roll(client.store(), claim.roll());
-  const api::RollHost* const host = stored.ok() ? find_host(stored->roll, name) : nullptr;
-  if (host == nullptr || host->turn() < claim.turn()) return false;
-  return host->turn() > claim.turn() || is_stuck(*host) ||
-         host->step() == api::RollHost::RETURNING || host->step() == api::RollHost::DONE;
-}
-
 }  // namespace
 
 // The roll's hosts were chosen by the labels in etcd, which others than the host can write.
@@ -104,65 +104,55 @@ Status HostTask::check_selected() const {
 
 // The cordon keeps the host empty, so that is looked at last. If the look took long, this process
 // may have stood still in it for long enough to be replaced.
-Result<api::HookClaim> HostTask::clear_for_hook() const {
+Result<std::string> HostTask::clear_for_hook() const {
   ASSIGN_OR_RETURN(const uint32_t vms, count_vms_when_quiet());
   if (vms > 0) return error(Code::kFailedPrecondition, "it has {} VMs again", vms);
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
-  std::optional<api::HookClaim> standing;
+  // The host may be the first to show that etcd has lost data, so the checks come after this.
+  RETURN_IF_ERROR(agent.note_hook(roll, /*running=*/true));
+  const auto look = [&]() -> Result<std::string> {
+    RETURN_IF_ERROR(check_held(client.store(), host.name(), roll));
+    RETURN_IF_ERROR(check_nobody_awaited(client.store(), "begin a hook"));
+    RETURN_IF_ERROR(check_in_charge());
+    return find_forgotten_hook();
+  };
   for (Poll poll;; poll.pause()) {
     const Instant began = Clock::now();
-    Status held = check_held(client.store(), host.name(), roll);
-    if (held.ok()) held = check_in_charge();
-    if (held.ok() && !standing) {
-      ASSIGN_OR_RETURN(standing, claim_hook(agent));
-    }
-    if (absl::IsUnavailable(held) ? directive != Directive::kGoOn
-                                  : Clock::now() - began < LeasedKey::kLife / 2) {
-      if (held.ok()) return *standing;
-      if (standing && standing->claimant() == claimant) end_hook(*standing);
-      return held;
-    }
+    Result<std::string> found = look();
+    if (absl::IsUnavailable(found.status()) ? directive != Directive::kGoOn
+                                            : Clock::now() - began < LeasedKey::kLife / 2)
+      return found;
   }
 }
 
-api::HookClaim HostTask::own_claim() const {
-  api::HookClaim claim;
-  claim.set_roll(roll);
-  claim.set_turn(host.turn());
-  claim.set_claimant(claimant);
-  return claim;
+// An operator who retries a host that was left cordoned has looked at it.
+Result<std::string> HostTask::find_forgotten_hook() const {
+  const std::string key = keys::forgotten_hook(host.name());
+  Transaction look{.reads = {{KeyRange::only(key)}}, .ordered = true};
+  if (host.half_serviced()) look.writes = {Write::erase(key)};
+  ASSIGN_OR_RETURN(const auto found, client.store().transact(look));
+  if (!found.has(key)) return "";
+  if (found.has(key, keys::kAnyRoll))
+    return "it has lost its state folder, and a hook that etcd has forgotten may still run there";
+  return fmt::format("the hook of roll {}, which etcd has forgotten, may still run there",
+                     printable(found.value_of(key)));
 }
 
-// A host may not have heard that another roll's hook has ended. An operator who retries a host that
-// was left cordoned has looked at it.
-Result<api::HookClaim> HostTask::claim_hook(const AgentClient& agent) const {
-  api::HookClaim claim = own_claim();
-  claim.set_running(true);
-  if (unseen_since_unix_ms)
-    claim.set_roll_age_ms(std::max<int64_t>(unix_ms() - *unseen_since_unix_ms, 1));
-  ASSIGN_OR_RETURN(const api::HookClaim standing, agent.claim_hook(claim));
-  if (standing.roll() == roll ||
-      !(host.half_serviced() || is_on_record(client, host.name(), standing)))
-    return standing;
-  RETURN_IF_ERROR(agent.end_hook(standing));
-  return agent.claim_hook(claim);
-}
-
-void HostTask::end_hook(const api::HookClaim& claim) const {
+// The host goes first, since it may be about to tell the registry of the hook.
+void HostTask::end_hook() const {
   if (const Result<AgentClient> agent = client.agent(host.name()); agent.ok())
-    agent->end_hook(claim).IgnoreError();
+    agent->note_hook(roll, /*running=*/false).IgnoreError();
+  const std::string key = keys::forgotten_hook(host.name());
+  client.store().transact({{Condition::equals(key, roll)}, {Write::erase(key)}}).IgnoreError();
 }
 
-// The hook may have wiped the host's disk, or it may have been run by hand.
+// The host was away when its hook ended, or an operator has accepted it, whatever hook it had.
 void HostTask::note_return(const AgentClient& agent) const {
-  api::HookClaim claim = own_claim();
-  if (host.hook_ended_unix_ms() == 0) {  // An operator has accepted it, whatever hook it had.
-    claim.set_running(true);
-    const Result<api::HookClaim> standing = agent.claim_hook(claim);
-    if (standing.ok() && standing->roll() != roll) agent.end_hook(*standing).IgnoreError();
-    claim.clear_running();
-  }
-  agent.claim_hook(claim).IgnoreError();
+  agent.note_hook(roll, /*running=*/false).IgnoreError();
+  if (host.hook_ended_unix_ms() != 0) return;
+  client.store()
+      .transact({.writes = {Write::erase(keys::forgotten_hook(host.name()))}})
+      .IgnoreError();
 }
 
 void HostTask::outlast_moves() const {
@@ -212,7 +202,13 @@ Result<uint32_t> HostTask::count_vms_when_quiet() const {
     ASSIGN_OR_RETURN(const api::Host now, shown);
     if (now.state() == api::Host::UNREACHABLE)
       return error(Code::kUnavailable, "it is unreachable");
-    if (open.empty()) return now.vms() + now.vms_arriving();
+    RETURN_IF_ERROR(check_same_api(now.name(), now.version()));
+    if (open.empty()) {
+      const uint32_t all = now.vms() + now.vms_arriving();
+      if (!options.to_disk()) return all;
+      ASSIGN_OR_RETURN(const AgentClient::Vms vms, client.agent(now).list_vms());
+      return std::max<uint32_t>(all, vms.size()) - std::ranges::count_if(vms, is_on_disk);
+    }
     if (directive != Directive::kCancel) continue;
     const auto outbound = std::ranges::find_if(open, [&](const MigrationEntry& entry) {
       return entry.record.status().source() == host.name();
@@ -231,6 +227,13 @@ Status HostTask::check_in_charge() const {
 }
 
 Status HostTask::drain() const {
+  for (const api::Placement::Group& part : host.split()) {
+    ASSIGN_OR_RETURN(Owners owners, locate({part.vms().begin(), part.vms().end()}));
+    if (!owners.contains(host.name())) continue;  // An earlier runner has moved them.
+    RETURN_IF_ERROR(move(owners[host.name()], host.name(), part.destination()));
+    ASSIGN_OR_RETURN(const uint32_t left, count_vms_when_quiet());
+    if (left == 0) return ok();
+  }
   RETURN_IF_ERROR(check_in_charge());
   const DrainOrder order{.source = host.name(), .options = options.migration()};
   api::Migration status;
@@ -240,7 +243,35 @@ Status HostTask::drain() const {
   } else {
     ASSIGN_OR_RETURN(status, offer_drain(client, order, host.destination()));
   }
+  // A destination that was reserved may refuse for a passing reason, so the retries come first.
+  const bool stranded = host.destination().empty() || host.failed_attempts() >= options.retries();
+  if (options.to_disk() && stranded && status.state() == api::Migration::REFUSED) return save();
   return see_through(status);
+}
+
+Status HostTask::save() const {
+  ASSIGN_OR_RETURN(const LocalClient agent, LocalClient::find(client, host.name()));
+  RETURN_IF_ERROR(check_in_charge());
+  ASSIGN_OR_RETURN(const api::Save started, agent.start_save({}));
+  const std::string& id = started.status().id();
+  ASSIGN_OR_RETURN(const api::Save ended, agent.follow(id, [&](const api::Save&) {
+    if (directive == Directive::kCancel) agent.cancel(id).IgnoreError();
+    return directive != Directive::kLeave;
+  }));
+  if (ended.status().state() == api::Migration::COMMITTED) return ok();
+  return error(Code::kAborted, "its VMs were not saved: {}", ended.status().reason());
+}
+
+// An agent that has restarted is at it already.
+Status HostTask::resume_saved(const AgentClient& agent) const {
+  ASSIGN_OR_RETURN(const AgentClient::Vms vms, agent.list_vms());
+  std::vector<std::string> saved;
+  for (const api::Vm& vm : vms) {
+    if (vm.has_save()) saved.push_back(vm.name());
+  }
+  if (saved.empty()) return ok();
+  ASSIGN_OR_RETURN(const LocalClient local, LocalClient::find(client, host.name()));
+  return local.resume(saved, /*force=*/false).status();
 }
 
 Status HostTask::refill(const std::vector<std::string>& lodgers) const {
@@ -256,23 +287,36 @@ Status HostTask::refill(const std::vector<std::string>& lodgers) const {
 
 Status HostTask::take_in(const std::vector<std::string>& lodgers) const {
   RETURN_IF_ERROR(count_vms_when_quiet().status());
-  std::map<std::string, api::StartMigrationRequest> by_owner;
-  for (const std::string& name : lodgers) {
-    const Result<records::Vm> vm = client.registry().vm(name);
-    if (absl::IsNotFound(vm.status())) continue;
-    RETURN_IF_ERROR(vm.status());
-    if (vm->host() != host.name()) by_owner[vm->host()].add_vms(name);
-  }
-  for (auto& [owner, request] : by_owner) {
+  ASSIGN_OR_RETURN(const Owners owners, locate(lodgers));
+  for (const auto& [owner, vms] : owners) {
+    if (owner == host.name()) continue;
     ASSIGN_OR_RETURN(const std::vector<records::Vm> all, client.registry().vms_on(owner));
-    if (std::ssize(all) == request.vms_size()) continue;
-    request.set_destination(host.name());
-    *request.mutable_options() = options.migration();
-    RETURN_IF_ERROR(check_in_charge());
-    ASSIGN_OR_RETURN(const api::Migration started, start_migration(client, owner, request));
-    RETURN_IF_ERROR(see_through(started));
+    if (owners.size() > 1 || all.size() > vms.size())
+      RETURN_IF_ERROR(move(vms, owner, host.name()));
   }
   return ok();
+}
+
+Result<HostTask::Owners> HostTask::locate(const std::vector<std::string>& vms) const {
+  Owners owners;
+  for (const Result<records::Vm>& vm :
+       map_in_parallel(vms, [&](const std::string& name) { return client.registry().vm(name); })) {
+    if (absl::IsNotFound(vm.status())) continue;
+    RETURN_IF_ERROR(vm.status());
+    owners[vm->host()].push_back(vm->name());
+  }
+  return owners;
+}
+
+Status HostTask::move(const std::vector<std::string>& vms, const std::string& from,
+                      const std::string& to) const {
+  api::StartMigrationRequest request;
+  request.set_destination(to);
+  request.mutable_vms()->Assign(vms.begin(), vms.end());
+  *request.mutable_options() = options.migration();
+  RETURN_IF_ERROR(check_in_charge());
+  ASSIGN_OR_RETURN(const api::Migration started, start_migration(client, from, request));
+  return see_through(started);
 }
 
 Status HostTask::see_through(api::Migration status) const {
@@ -296,23 +340,27 @@ void HostTask::cancel(const api::Migration& migration) const {
 }
 
 Status HostTask::await_return() const {
+  // Such a roll can only be cancelled. A host that an operator has accepted has no hook's end.
+  if (host.hook_ended_unix_ms() != 0 && !check_restart_is_stated(options).ok())
+    return error(Code::kFailedPrecondition, "its hook may have ordered a reboot");
   const Duration limit = options.return_timeout_ms() * 1ms;
   const Instant deadline = Clock::now() + limit;
   for (Poll poll; directive != Directive::kLeave; poll.pause()) {
     const Result<api::Host> now = show_host(client, host.name());
     if (absl::IsNotFound(now.status())) return ok();  // The hook, or an operator, has deleted it.
     const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
+    if (answers) RETURN_IF_ERROR(check_same_api(now->name(), now->version()));
     if (answers && (!options.expect_restart() || now->incarnation() > host.incarnation())) {
       const int64_t asked_ms = unix_ms();
-      const AgentClient agent = client.agent(now->name(), now->address());
+      const AgentClient agent = client.agent(*now);
       const Result<api::HostCheck> check = agent.check_host();
       const bool back =
           check.ok() && (!options.expect_restart() || has_restarted(host, *check, asked_ms));
-      // The agent that was told before the hook may have been of a version that cannot be.
       if (options.expect_restart() && check.ok()) agent.expect_restart(!back).IgnoreError();
       if (back && check->problems().empty()) {
         if (!options.exec().empty()) note_return(agent);
         Status kept = check_templates_survive(client, roll, host);
+        if (options.to_disk()) kept.Update(resume_saved(agent));
         if (!absl::IsUnavailable(kept)) return kept;
       } else if (back) {
         return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
@@ -320,7 +368,7 @@ Status HostTask::await_return() const {
     }
     if (Clock::now() > deadline) {
       if (answers && options.expect_restart())
-        client.agent(now->name(), now->address()).expect_restart(false).IgnoreError();
+        client.agent(*now).expect_restart(false).IgnoreError();
       return error(Code::kDeadlineExceeded, "{} after {}",
                    answers ? "the host has not restarted" : "its agent has not returned",
                    format_duration(limit));

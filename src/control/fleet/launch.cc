@@ -6,6 +6,7 @@
 #include "control/fleet/roll.h"
 #include "control/fleet/roll_store.h"
 #include "registry/access.h"
+#include "registry/generation.h"
 
 namespace caravan {
 namespace {
@@ -28,6 +29,7 @@ Result<std::optional<api::Roll>> find_same_roll(Store& store, const api::RollOpt
 
 Result<api::Roll> start_roll(const Client& client, api::Roll roll) {
   Store& store = client.store();
+  if (!roll.options().exec().empty()) RETURN_IF_ERROR(check_nobody_awaited(store, "begin a hook"));
   roll.set_started_by(client.operator_name());
   roll.set_seal(seal_of(roll, client.security()));
   RETURN_IF_ERROR(forget_old_rolls(store, kRollsKept));
@@ -39,8 +41,7 @@ Result<api::Roll> start_roll(const Client& client, api::Roll roll) {
       RETURN_IF_ERROR(written.status());
       return false;
     }
-    ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client, same->id()));
-    RETURN_IF_ERROR(check_vouched(stored));
+    ASSIGN_OR_RETURN(StoredRoll stored, read_roll(store, same->id()));
     roll = std::move(stored.roll);
     return true;
   }));
@@ -55,6 +56,7 @@ Result<api::Roll> amend_roll(const Client& client, const std::string& id,
                    "roll {0} has another selector or hook; see `caravan fleet status {0}`", id);
     }
     const api::RollOptions wanted = amend(roll.options());
+    RETURN_IF_ERROR(check_restart_is_stated(wanted));
     const bool same =
         google::protobuf::util::MessageDifferencer::Equivalent(wanted, roll.options());
     if (roll.runner_alive() && roll.seal() != seal_of(roll, client.security())) {
@@ -68,19 +70,6 @@ Result<api::Roll> amend_roll(const Client& client, const std::string& id,
     roll.set_seal(seal_of(roll, client.security()));
     return ok();
   });
-}
-
-Status countersign_rolls(const Client& client, const Revocations& before) {
-  const auto keyring = std::make_shared<Keyring>(*client.security()->credentials());
-  keyring->offer_revocations(before.pem);
-  const Client earlier(std::shared_ptr<Store>(&client.store(), [](Store*) {}), keyring);
-  ASSIGN_OR_RETURN(const Rolls heads, read_roll_heads(client.store()));
-  for (const api::Roll& head : heads) {
-    if (head.state() >= api::Roll::CANCELLED) continue;
-    const Status done = change_roll(earlier, head.id(), [](api::Roll&) { return ok(); }).status();
-    if (!absl::IsPermissionDenied(done)) RETURN_IF_ERROR(done);
-  }
-  return ok();
 }
 
 }  // namespace caravan

@@ -23,8 +23,4 @@ using Amendment = std::function<api::RollOptions(const api::RollOptions&)>;
 Result<api::Roll> amend_roll(const Client& client, const std::string& id,
                              const api::RollOptions& ordered, const Amendment& amend);
 
-// What an operator has signed counts for nothing once they are revoked. So whoever revokes them
-// signs the rolls that have not ended, if they are sound by the revocations from `before`.
-Status countersign_rolls(const Client& client, const Revocations& before);
-
 }  // namespace caravan

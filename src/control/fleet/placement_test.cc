@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/testing.h"
+#include "control/fleet/split.h"
 #include "control/fleet/testing.h"
 
 namespace caravan {
@@ -72,6 +73,73 @@ TEST(Placement, PrefersTemplatesThenAnIdleLinkThenRoom) {
       ranked({closed, host_with("full", 900), busy, host_with("tight", 240), host_with("roomy", 10),
               with_template(host_with("holder", 400), "db", 250, true)}),
       ElementsAre("holder", "roomy", "tight", "busy", "full", "closed"));
+}
+
+// Each of the five has 300 pages, so together they can grow by 750 frames.
+api::Census growing_herd() {
+  api::Census group = herd();
+  for (api::Census::Guest& guest : *group.mutable_guests()) guest.set_pages(300);
+  return group;
+}
+
+TEST(Placement, RoomForGrowthComesBeforeWhatNeedNotBeSent) {
+  std::vector hosts = {with_template(growing_host("holder", 400, 450), "db", 250, true),
+                       host_with("empty", 0), host_with("nearly", 100)};
+  rank(hosts, growing_herd(), "s");
+  EXPECT_EQ(hosts[0].name(), "empty");
+  EXPECT_FALSE(assess(growing_herd(), hosts[0]).tight());
+  EXPECT_EQ(hosts[1].name(), "nearly");
+  const api::Placement::Candidate holder = assess(growing_herd(), hosts[2]);
+  EXPECT_TRUE(holder.fits() && holder.tight());
+  EXPECT_THAT(holder.reason(), testing::HasSubstr("expected to grow by 1.63 MiB"));
+}
+
+// The holder has room for 35% of the growth, and the other for 64%.
+TEST(Placement, ATemplateDoesNotMakeUpForHalfTheRoom) {
+  std::vector hosts = {with_template(host_with("holder", 250), "db", 250, true),
+                       host_with("large", 0)};
+  hosts[0].set_memory_cap_bytes(1133 * kPageBytes);
+  hosts[1].set_memory_cap_bytes(1230 * kPageBytes);
+  rank(hosts, growing_herd(), "s");
+  EXPECT_EQ(hosts[0].name(), "large");
+  EXPECT_FALSE(assess(growing_herd(), hosts[1]).tight());
+}
+
+TEST(Split, TakesTheHostsThatAllOfTheGrowthNeedsAndSharesOutTheirRoom) {
+  api::Census group;
+  group.add_pools()->set_is_template(true);
+  group.mutable_pools(0)->set_frames(100);
+  for (int i = 0; i < 20; ++i) {
+    api::Census::Guest& guest = *group.add_guests();
+    guest.set_private_pages(20);
+    guest.set_pages(120);
+    guest.add_shares();
+  }
+  std::vector hosts = {host_with("a", 0), host_with("b", 0)};
+  const auto split = propose_split(group, hosts);
+  ASSERT_THAT(split, SizeIs(2));
+  EXPECT_EQ(split[0].vms_size(), 10);
+
+  // They can come to 2,400 frames.
+  for (const char* name : {"c", "d"}) hosts.push_back(host_with(name, 0));
+  EXPECT_THAT(propose_split(group, hosts), SizeIs(3));
+}
+
+TEST(Placement, CountsTheGrowthOfTheHostsOwnVms) {
+  api::Host host = growing_host("a", 100, 100);
+  EXPECT_FALSE(assess(herd(), host).tight());
+  host.set_vm_pages(600);
+  EXPECT_TRUE(assess(herd(), host).tight());
+}
+
+TEST(Split, LeavesRoomForGrowthWhereThereIsAny) {
+  const auto split = propose_split(growing_herd(), {host_with("a", 240), host_with("b", 500)});
+  ASSERT_THAT(split, SizeIs(2));
+  EXPECT_FALSE(split[0].tight() || split[1].tight());
+
+  const auto tight = propose_split(growing_herd(), {host_with("a", 500), host_with("b", 600)});
+  ASSERT_THAT(tight, SizeIs(2));
+  EXPECT_TRUE(tight[0].tight());
 }
 
 TEST(Placement, SpreadsDrainsThatStartTogether) {

@@ -20,16 +20,8 @@ using api::RollHost;
 constexpr const char* kFailedRefill = "the VMs that ";  // How such a reason begins.
 
 bool too_many_failed(const Roll& roll) {
-  return count_hosts(roll, RollHost::FAILED) >
-         roll.options().max_failures() + roll.failures_forgiven();
-}
-
-void finish(RollHost& host, RollHost::Step step, const std::string& reason, int64_t now_ms) {
-  host.set_step(step);
-  host.set_reason(reason);
-  host.set_ended_unix_ms(now_ms);
-  host.clear_hook_output();
-  if (step == RollHost::DONE) host.clear_half_serviced();
+  const uint32_t allowed = roll.options().max_failures() + roll.failures_forgiven();
+  return std::cmp_less(allowed, roll.hosts_size()) && count_hosts(roll, RollHost::FAILED) > allowed;
 }
 
 // The host goes back into service until its next attempt, unless an earlier turn has touched it.
@@ -40,7 +32,7 @@ void fail_attempt(const api::RollOptions& options, RollHost& host, const std::st
   const uint32_t earlier = host.failed_attempts();
   host.set_failed_attempts(earlier + 1);
   release(host);
-  if (earlier >= options.retries()) return finish(host, RollHost::FAILED, reason, now_ms);
+  if (earlier >= options.retries()) return end_turn(host, RollHost::FAILED, reason, now_ms);
   host.set_step(RollHost::PENDING);
   host.set_reason(reason);
   host.set_retry_unix_ms(now_ms + backoff_ms(options, earlier));
@@ -63,7 +55,7 @@ void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t n
 // Those of earlier attempts stay, since the hook of one may have lost them.
 void note_templates(RollHost& member, const api::Host& host) {
   for (const api::Template& image : host.templates()) {
-    if ((image.held() || image.on_disk()) &&
+    if ((image.held() || (image.on_disk() && !image.untagged())) &&
         std::ranges::count(member.templates(), image.name()) == 0)
       member.add_templates(image.name());
   }
@@ -101,32 +93,12 @@ void end_refill(Roll& roll, RollHost& host, const Status& result) {
   if (result.ok()) clear_lodgers(*origin);
 }
 
-void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
-  RollHost& host = *find_host(roll, turn.host);
-  if (turn.kind == Turn::Kind::kRefill) {
-    host.set_step(RollHost::REFILLING);
-    host.set_refill_from(turn.lodgers_of);
-    return;
-  }
-  if (!turn.lodgers_of.empty()) {
-    find_host(roll, turn.lodgers_of)->set_has_lodgers(true);
-  } else if (std::cmp_equal(fleet.at(host.name()).vms(), host.lodgers_size())) {
-    clear_lodgers(host);  // The drain that was to double them up has failed.
-  }
-  if (host.started_unix_ms() == 0) host.set_started_unix_ms(now_ms);
-  host.clear_hook_ended_unix_ms();
-  host.set_step(RollHost::DRAINING);
-  host.set_destination(turn.destination);
-  host.set_cordoned(true);
-  host.clear_reason();
-}
-
 // Its other VMs stay too, since moving them would not let the hook run.
 void skip_the_held(Roll& roll, const RuleMap& rules, int64_t now_ms) {
   for (RollHost& host : *roll.mutable_hosts()) {
     if (host.step() != RollHost::PENDING) continue;
     if (const std::string held = why_held(rules.on(host.name())); !held.empty())
-      finish(host, RollHost::SKIPPED, held, now_ms);
+      end_turn(host, RollHost::SKIPPED, held, now_ms);
   }
 }
 
@@ -207,31 +179,45 @@ void end_if_over(Roll& roll, bool may_begin, int64_t now_ms) {
   roll.set_ended_unix_ms(now_ms);
 }
 
-Status check_not_ended(const Roll& roll) {
-  if (roll.state() < Roll::CANCELLED && roll.state() != Roll::CANCELLING) return ok();
-  return error(Code::kFailedPrecondition, "roll {} is {}; `caravan fleet roll` starts another",
-               roll.id(), roll.state() == Roll::DONE ? "done" : "cancelled");
-}
-
-// A roll that had stopped has work again, and waits for `fleet resume`.
-void reopen(Roll& roll) {
-  if (is_over(roll)) roll.set_state(Roll::PAUSED);
-  roll.clear_reason();
-  roll.clear_ended_unix_ms();
-  roll.set_failures_forgiven(
-      std::min(roll.failures_forgiven(), count_hosts(roll, RollHost::FAILED)));
-}
-
-Result<RollHost*> find_stuck(Roll& roll, const std::string& name) {
-  RollHost* const host = find_host(roll, name);
-  if (host != nullptr && is_stuck(*host)) return host;
-  return invalid(
-      "{0} is not a failed, interrupted or skipped host of roll {1}; see `caravan fleet status "
-      "{1}`",
-      name, roll.id());
-}
-
 }  // namespace
+
+void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
+  RollHost& host = *find_host(roll, turn.host);
+  if (turn.kind == Turn::Kind::kRefill) {
+    host.set_step(RollHost::REFILLING);
+    host.set_refill_from(turn.lodgers_of);
+    return;
+  }
+  if (!turn.lodgers_of.empty()) {
+    find_host(roll, turn.lodgers_of)->set_has_lodgers(true);
+  } else if (host.split().empty() &&
+             std::cmp_equal(fleet.at(host.name()).vms(), host.lodgers_size())) {
+    clear_lodgers(host);  // The drain that was to double them up has failed.
+  }
+  if (host.started_unix_ms() == 0) host.set_started_unix_ms(now_ms);
+  host.clear_hook_ended_unix_ms();
+  host.set_step(RollHost::DRAINING);
+  host.set_destination(turn.destination);
+  host.mutable_split()->Assign(turn.split.begin(), turn.split.end());
+  host.set_tight(turn.tight);
+  host.set_cordoned(true);
+  host.clear_reason();
+}
+
+void end_turn(RollHost& host, RollHost::Step step, const std::string& reason, int64_t now_ms) {
+  host.set_step(step);
+  host.set_reason(reason);
+  host.set_ended_unix_ms(now_ms);
+  host.clear_hook_output();
+  if (step == RollHost::DONE) host.clear_half_serviced();
+}
+
+std::vector<std::string> destinations_of(const RollHost& host) {
+  std::vector<std::string> names;
+  if (!host.destination().empty()) names.push_back(host.destination());
+  for (const api::Placement::Group& part : host.split()) names.push_back(part.destination());
+  return names;
+}
 
 uint32_t count_hosts(const Roll& roll, RollHost::Step step) {
   return std::ranges::count(roll.hosts(), step, &RollHost::step);
@@ -249,8 +235,8 @@ int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier) {
 
 RollHost* find_host(Roll& roll, const std::string& name) {
   auto& hosts = *roll.mutable_hosts();
-  const auto found = std::ranges::find(hosts, name, &RollHost::name);
-  return found == hosts.end() ? nullptr : &*found;
+  const auto found = std::ranges::lower_bound(hosts, name, {}, &RollHost::name);
+  return found == hosts.end() || found->name() != name ? nullptr : &*found;
 }
 
 Result<Roll> make_roll(const std::string& id, const api::RollOptions& options, const Fleet& fleet,
@@ -259,7 +245,7 @@ Result<Roll> make_roll(const std::string& id, const api::RollOptions& options, c
   roll.set_id(id);
   *roll.mutable_options() = options;
   roll.set_started_unix_ms(now_ms);
-  const Selector selector(options.selector().begin(), options.selector().end());
+  const Selector selector = selector_of(options);
   std::set<std::string> sites;
   for (const auto& [name, host] : fleet) {
     if (!matches(host, selector)) continue;
@@ -290,13 +276,15 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
     if (is_under_way(*member)) note_templates(*member, host);
   } else if (member->step() == RollHost::REFILLING) {
     end_refill(roll, *member, result);
+  } else if (member->step() == RollHost::SERVICING && absl::IsDeadlineExceeded(result)) {
+    end_turn(*member, RollHost::INTERRUPTED, message_of(result), now_ms);
   } else if (!result.ok()) {
-    finish(*member, RollHost::FAILED, message_of(result), now_ms);  // It stays cordoned.
+    end_turn(*member, RollHost::FAILED, message_of(result), now_ms);  // It stays cordoned.
   } else if (member->step() == RollHost::SERVICING) {
     member->set_step(RollHost::RETURNING);
   } else {
     member->set_cordoned(false);
-    finish(*member, RollHost::DONE, templates_missing(*member, host), now_ms);
+    end_turn(*member, RollHost::DONE, templates_missing(*member, host), now_ms);
   }
 }
 
@@ -307,104 +295,70 @@ void put_off(Roll& roll, const std::string& host) {
   release(member);
 }
 
-void note_earlier_hook(Roll& roll, const std::string& host, const api::HookClaim& claim) {
+void note_earlier_hook(Roll& roll, const std::string& host, const std::string& why) {
   RollHost& member = *find_host(roll, host);
   if (member.step() != RollHost::SERVICING) return;
   member.set_step(RollHost::INTERRUPTED);
-  if (claim.roll() == roll.id()) member.set_turn(std::max(member.turn(), claim.turn()));
-  const std::string why =
-      claim.roll() != roll.id()
-          ? fmt::format("that the hook of roll {} may still run", claim.roll())
-      : claim.claimant() == 0
-          ? "that its state folder is newer than this roll, which may have begun its hook before"
-          : "that this roll has begun its hook before";
-  member.set_reason(
-      fmt::format("it says {}, so no hook was run; etcd may have been restored since", why));
+  member.set_reason("no hook was run: " + why);
 }
 
 void excuse_deleted(Roll& roll, const std::string& host, int64_t now_ms) {
   RollHost& member = *find_host(roll, host);
+  if (!is_under_way(member)) clear_lodgers(member);  // The site has one host less to refill.
   if (member.step() != RollHost::PENDING && !is_stuck(member)) return;
   member.set_cordoned(false);
-  finish(member, RollHost::DONE, "it has been deleted", now_ms);
+  end_turn(member, RollHost::DONE, "it has been deleted", now_ms);
   roll.set_failures_forgiven(
       std::min(roll.failures_forgiven(), count_hosts(roll, RollHost::FAILED)));
 }
 
-void advance(Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms) {
-  if (is_over(roll)) return;
+std::vector<std::string> advance(Roll& roll, const Fleet& fleet, const RuleMap& rules,
+                                 int64_t now_ms, const Surveys* surveys) {
+  if (is_over(roll)) return {};
   roll.clear_opens_unix_ms();
   const bool may_begin =
       roll.state() == Roll::RUNNING && !too_many_failed(roll) && note_window(roll, now_ms);
   if (may_begin) {
     note_absences(roll, fleet, now_ms);
     skip_the_held(roll, rules, now_ms);
-    for (const Turn& turn : next_turns(roll, fleet, rules, now_ms))
-      begin(roll, turn, fleet, now_ms);
+    const Turns next = next_turns(roll, fleet, rules, now_ms, surveys);
+    for (const Turn& turn : next.turns) begin(roll, turn, fleet, now_ms);
+    if (!next.to_survey.empty()) return next.to_survey;
     give_up_on_the_absent(roll, now_ms);
   }
   end_if_over(roll, may_begin, now_ms);
+  return {};
 }
 
-Status pause_roll(Roll& roll, const std::string& by) {
-  RETURN_IF_ERROR(check_not_ended(roll));
-  if (is_over(roll)) return ok();
-  roll.set_state(Roll::PAUSED);
-  roll.set_reason("paused by " + by);
-  return ok();
+VmNames all_lodgers(const Roll& roll) {
+  VmNames names;
+  for (const RollHost& host : roll.hosts())
+    names.insert(host.lodgers().begin(), host.lodgers().end());
+  return names;
 }
 
-Status resume_roll(Roll& roll) {
-  RETURN_IF_ERROR(check_not_ended(roll));
-  if (roll.state() == Roll::HALTED) roll.set_failures_forgiven(count_hosts(roll, RollHost::FAILED));
-  for (RollHost& host : *roll.mutable_hosts()) host.clear_refill_failed();
-  reopen(roll);
-  roll.set_state(Roll::RUNNING);
-  return ok();
-}
-
-Status cancel_roll(Roll& roll, const std::string& by) {
-  if (roll.state() == Roll::DONE) return check_not_ended(roll);
-  roll.set_state(is_over(roll) ? Roll::CANCELLED : Roll::CANCELLING);
-  roll.set_reason("cancelled by " + by);
-  return ok();
-}
-
-Status retry_hosts(Roll& roll, const std::vector<std::string>& names, int64_t now_ms) {
-  RETURN_IF_ERROR(check_not_ended(roll));
-  std::vector<RollHost*> chosen;
-  for (const std::string& name : names) {
-    ASSIGN_OR_RETURN(chosen.emplace_back(), find_stuck(roll, name));
+void name_lodgers(RollHost& host, const VmNames& vms, const VmNames& taken) {
+  for (const std::string& vm : vms) {
+    if (!taken.contains(vm)) host.add_lodgers(vm);
   }
-  for (RollHost& host : *roll.mutable_hosts()) {
-    if (names.empty() && is_stuck(host) && host.step() != RollHost::INTERRUPTED)
-      chosen.push_back(&host);
-  }
-  for (RollHost* host : chosen) {
-    finish(*host, RollHost::PENDING, "", 0);
-    host->set_half_serviced(host->cordoned());
-    host->set_turn(host->turn() + 1);
-    if (host->half_serviced()) host->set_started_unix_ms(now_ms);
-    host->clear_failed_attempts();
-    host->clear_retry_unix_ms();
-    host->clear_absent_since_unix_ms();
-  }
-  reopen(roll);
-  return ok();
 }
 
-Status accept_hosts(Roll& roll, const std::vector<std::string>& names) {
-  RETURN_IF_ERROR(check_not_ended(roll));
-  for (const std::string& name : names) {
-    ASSIGN_OR_RETURN(RollHost* const host, find_stuck(roll, name));
-    // Nobody accepts a loss that they have not been told of.
-    if (host->reason().starts_with(kLostLastCopy)) host->clear_templates();
-    finish(*host, RollHost::RETURNING, "", 0);
-    host->clear_incarnation();  // The operator has vouched for it, restarted or not.
-    host->clear_hook_ended_unix_ms();
+void defer_surplus(const Roll& before, Roll& after) {
+  size_t changes = 0;
+  for (int i = 0; i < after.hosts_size(); ++i) {
+    const RollHost& was = before.hosts(i);
+    RollHost& host = *after.mutable_hosts(i);
+    // Lodgers change together with another host's step.
+    if (is_under_way(was) || is_under_way(host) || was.has_lodgers() != host.has_lodgers() ||
+        was.refill_failed() != host.refill_failed() ||
+        was.SerializeAsString() == host.SerializeAsString())
+      continue;
+    if (++changes > kMostIdleChanges) host = was;
   }
-  reopen(roll);
-  return ok();
+  if (changes <= kMostIdleChanges || !is_over(after)) return;
+  after.set_state(before.state());
+  after.set_reason(before.reason());
+  after.clear_ended_unix_ms();
 }
 
 }  // namespace caravan

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "control/fleet/layout.h"
 #include "control/fleet/rules.h"
 #include "proto/agent.pb.h"
 #include "proto/fleet.pb.h"
@@ -25,8 +26,9 @@ namespace caravan {
 inline constexpr const char* kLostLastCopy =
     "it is back, but has lost the fleet's last copy of template";
 
-// Every host by name, whether or not it is in the roll.
-using Fleet = std::map<std::string, api::Host>;
+inline Labels selector_of(const api::RollOptions& options) {
+  return {options.selector().begin(), options.selector().end()};
+}
 
 inline bool is_over(const api::Roll& roll) { return roll.state() >= api::Roll::HALTED; }
 // An open roll has its sites to itself. One that has halted is over for its runner, but still open.
@@ -44,6 +46,8 @@ inline bool awaits_refill(const api::RollHost& host) {
 inline bool is_under_way(const api::RollHost& host) {
   return host.step() > api::RollHost::PENDING && host.step() < api::RollHost::DONE;
 }
+// Where its drain is to go. None if placement is to choose.
+std::vector<std::string> destinations_of(const api::RollHost& host);
 uint32_t count_hosts(const api::Roll& roll, api::RollHost::Step step);
 // Null if it is not in the roll.
 api::RollHost* find_host(api::Roll& roll, const std::string& name);
@@ -54,6 +58,9 @@ int64_t count_unavailable(const api::Roll& roll);
 inline uint32_t most_unavailable(const api::RollOptions& options) {
   return options.max_unavailable() > 0 ? options.max_unavailable() : options.max_parallel();
 }
+
+void end_turn(api::RollHost& host, api::RollHost::Step step, const std::string& reason,
+              int64_t now_ms);
 
 // Of the hosts that the selector picks now. NOT_FOUND if there are none.
 Result<api::Roll> make_roll(const std::string& id, const api::RollOptions& options,
@@ -67,11 +74,23 @@ void end_step(api::Roll& roll, const api::Host& host, const Status& result, int6
 // The work of `host`'s step was not begun, and must wait. That is not a failure.
 void put_off(api::Roll& roll, const std::string& host);
 // The host has another claim than this runner's, and so its hook has not been run.
-void note_earlier_hook(api::Roll& roll, const std::string& host, const api::HookClaim& claim);
+void note_earlier_hook(api::Roll& roll, const std::string& host, const std::string& why);
 // A host that has left the fleet needs no service, so it is done, once any task of its has ended.
 void excuse_deleted(api::Roll& roll, const std::string& host, int64_t now_ms);
-// Begins as many hosts as are allowed, and ends the roll when nothing is left to do.
-void advance(api::Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms);
+// Begins as many hosts as are allowed, and ends the roll when nothing is left to do. It gives the
+// hosts for whose surveys a site waits. Without `surveys`, it goes by the hosts' figures alone.
+std::vector<std::string> advance(api::Roll& roll, const Fleet& fleet, const RuleMap& rules,
+                                 int64_t now_ms, const Surveys* surveys = nullptr);
+// A host's lodgers are named before the drain that mixes them with others. They are its `vms`, but
+// for those that are `taken` as another host's lodgers.
+VmNames all_lodgers(const api::Roll& roll);
+void name_lodgers(api::RollHost& host, const VmNames& vms, const VmNames& taken);
+
+// So that no write grows with the fleet, one changes at most so many hosts that are not under way.
+inline constexpr size_t kMostIdleChanges = 256;
+// Takes back the changes beyond that, which `advance` will make again, and any end that they led
+// to.
+void defer_surplus(const api::Roll& before, api::Roll& after);
 
 // What an operator does. Hosts that are under way finish in spite of a pause. After a cancel,
 // drains are aborted and no further hook starts.

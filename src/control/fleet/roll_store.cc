@@ -7,7 +7,6 @@
 
 #include "control/fleet/cordon.h"
 #include "control/fleet/roll.h"
-#include "control/fleet/voucher.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 
@@ -20,6 +19,7 @@ std::string head_key(Name id = "") { return "/caravan/roll/heads/" + id; }
 std::string members_key(Name id) { return "/caravan/roll/members/" + id; }
 std::string host_key(Name id, Name host = "") { return "/caravan/roll/hosts/" + id + "/" + host; }
 std::string alive_key(Name id = "") { return "/caravan/roll/alive/" + id; }
+std::string erasing_key(Name id = "") { return "/caravan/roll/erasing/" + id; }
 constexpr const char* kOpened = "/caravan/roll/opened";
 
 Status validate_head(const api::Roll& head, const std::string& key) {
@@ -32,6 +32,10 @@ Status validate_host(const api::RollHost& host, const std::string& key) {
   if (!key.ends_with("/" + host.name())) return invalid("it is the record of '{}'", host.name());
   RETURN_IF_ERROR(check_name("host", host.name()));
   for (const std::string& vm : host.lodgers()) RETURN_IF_ERROR(check_name("VM", vm));
+  for (const api::Placement::Group& part : host.split()) {
+    RETURN_IF_ERROR(check_name("host", part.destination()));
+    for (const std::string& vm : part.vms()) RETURN_IF_ERROR(check_name("VM", vm));
+  }
   return host.destination().empty() ? ok() : check_name("host", host.destination());
 }
 
@@ -42,7 +46,7 @@ std::vector<KeyRange> keys_of_head(Name id) {
 std::vector<KeyRange> keys_of_roll(Name id) {
   std::vector<KeyRange> ranges = keys_of_head(id);
   ranges.insert(ranges.end(), {KeyRange::only(members_key(id)), KeyRange::under(host_key(id)),
-                               keys_of_voucher(id)});
+                               KeyRange::under("/caravan/roll/vouchers/" + id + "/")});
   return ranges;
 }
 
@@ -96,10 +100,11 @@ std::vector<Condition> unchanged(Name id, Revision since, const std::string& hea
 
 // A host may have been given another site since the one roll began.
 bool overlap(const api::Roll& one, const api::Roll& other) {
-  const auto name = &api::RollHost::name;
-  return std::ranges::find_first_of(one.sites(), other.sites()) != one.sites().end() ||
-         std::ranges::find_first_of(one.hosts(), other.hosts(), {}, name, name) !=
-             one.hosts().end();
+  const std::set sites(other.sites().begin(), other.sites().end());
+  return std::ranges::any_of(one.sites(), [&](Name site) { return sites.contains(site); }) ||
+         std::ranges::any_of(one.hosts(), [&](const api::RollHost& host) {
+           return std::ranges::binary_search(other.hosts(), host.name(), {}, &api::RollHost::name);
+         });
 }
 
 // A roll can end as incomplete while a hook that it began still runs.
@@ -135,6 +140,33 @@ Result<std::vector<Transaction>> changes_of_hosts(Store& store, const api::Roll&
   return parts;
 }
 
+api::Roll head_of(api::Roll& roll) {
+  google::protobuf::RepeatedPtrField<api::RollHost> hosts;
+  hosts.Swap(roll.mutable_hosts());  // So that they are not copied.
+  api::Roll head = roll;
+  hosts.Swap(roll.mutable_hosts());
+  head.clear_runner_alive();
+  return head;
+}
+
+// Of the rolls that have lost their heads. Whoever was erasing one may have died.
+Status erase_remains(Store& store) {
+  ASSIGN_OR_RETURN(const Snapshot marks, store.read({KeyRange::under(erasing_key())}));
+  for (Name id : names_under(marks, erasing_key())) {
+    ASSIGN_OR_RETURN(const Snapshot rest, store.read(keys_of_roll(id)));
+    std::vector<Write> erasures;
+    for (const auto& [key, entry] : rest.entries) erasures.push_back(Write::erase(key));
+    erasures.push_back(Write::erase(erasing_key(id)));
+    for (const auto some : batches_of<Write>(erasures, Transaction::kMaxOperations / 2)) {
+      RETURN_IF_ERROR(store
+                          .transact({{Condition::absent(KeyRange::only(head_key(id)))},
+                                     {some.begin(), some.end()}})
+                          .status());
+    }
+  }
+  return ok();
+}
+
 }  // namespace
 
 Result<Rolls> read_roll_heads(Store& store) {
@@ -166,34 +198,7 @@ Result<Rolls> with_hosts(Store& store, Rolls heads) {
 Result<StoredRoll> read_roll(Store& store, const std::string& id) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(id)));
   ASSIGN_OR_RETURN(api::Roll roll, roll_in(snapshot, id));
-  return StoredRoll{std::move(roll), snapshot.revision, false, snapshot.value_of(head_key(id))};
-}
-
-Result<StoredRoll> read_roll(const Client& client, const std::string& id) {
-  Store& store = client.store();
-  StoredRoll stored;
-  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(id)));
-    ASSIGN_OR_RETURN(stored.roll, roll_in(snapshot, id));
-    stored.revision = snapshot.revision;
-    stored.head = snapshot.value_of(head_key(id));
-    const Security& keyring = client.security();
-    ASSIGN_OR_RETURN(stored.vouched,
-                     keyring ? is_vouched_for(store, snapshot, stored.roll, *keyring) : true);
-    if (stored.vouched) return true;
-    return try_write(store,
-                     {.conditions = unchanged(id, stored.revision, stored.head), .ordered = true});
-  }));
-  return stored;
-}
-
-Status check_vouched(const StoredRoll& stored) {
-  if (stored.vouched) return ok();
-  return error(Code::kPermissionDenied,
-               "roll {0} is not trusted, because no operator has signed it as it stands in etcd: "
-               "somebody has rewritten it, or an earlier version of Caravan has; end it with "
-               "`caravan fleet cancel {0}`, and see docs/security.md",
-               stored.roll.id());
+  return StoredRoll{std::move(roll), snapshot.revision, snapshot.value_of(head_key(id))};
 }
 
 Result<Rolls> read_current_rolls(Store& store) {
@@ -243,12 +248,8 @@ Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredR
   Store& store = client.store();
   const bool fresh = before.roll.id().empty();
   after.set_writes(before.roll.writes() + 1);
-  api::Roll head = after;
-  head.clear_hosts();
-  head.clear_runner_alive();
-  const std::string bytes = head.SerializeAsString();
-  Transaction write{.conditions = unchanged(after.id(), before.revision, before.head),
-                    .writes = {{head_key(after.id()), bytes}}};
+  Transaction write{.conditions = unchanged(after.id(), before.revision, before.head)};
+  std::vector<Transaction> parts;
   if (is_open(after) && (fresh || !is_open(before.roll))) {
     ASSIGN_OR_RETURN(const Snapshot now, store.read({KeyRange::only(kOpened)}));
     RETURN_IF_ERROR(check_sites_are_free(store, after));
@@ -260,34 +261,33 @@ Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredR
     for (const api::RollHost& host : after.hosts()) names += host.name() + '\n';
     write.writes.push_back({members_key(after.id()), std::move(names)});
   } else {
-    ASSIGN_OR_RETURN(auto parts, changes_of_hosts(store, before.roll, after));
-    write.add_parts(std::move(parts));
+    ASSIGN_OR_RETURN(parts, changes_of_hosts(store, before.roll, after));
   }
-  const bool vouched = fresh || before.vouched;
-  if (const Security& keyring = client.security()) {
-    Revision pinned = before.revision;
-    if (fresh) {
-      const Transaction pins{write.conditions, void_vouchers(after.id())};
-      ASSIGN_OR_RETURN(const Store::Reply reply, store.transact(pins));
-      pinned = reply.revision;
+  while (true) {
+    const auto some = parts.end() - std::min<ptrdiff_t>(std::ssize(parts), kMostHostsAtOnce);
+    write.add_parts({some, parts.end()});
+    parts.erase(some, parts.end());
+    api::Roll head = head_of(after);
+    if (!parts.empty()) {  // A runner has taken over only once all of that is written.
+      head.set_runner(before.roll.runner());
+      head.set_advances(before.roll.advances());
     }
-    std::ranges::move(vouched ? vouch_for(after, pinned, *keyring) : void_vouchers(after.id()),
-                      std::back_inserter(write.writes));
+    const std::string bytes = head.SerializeAsString();
+    write.writes.push_back({head_key(after.id()), bytes});
+    ASSIGN_OR_RETURN(const Store::Reply reply, store.transact(write));
+    if (!reply.applied) return std::nullopt;
+    if (parts.empty()) return StoredRoll{std::move(after), reply.revision, bytes};
+    write = {.conditions = unchanged(after.id(), reply.revision, bytes)};
   }
-  ASSIGN_OR_RETURN(const Store::Reply reply, store.transact(write));
-  if (!reply.applied) return std::nullopt;
-  return StoredRoll{std::move(after), reply.revision, vouched, bytes};
 }
 
 Result<api::Roll> change_roll(const Client& client, const std::string& id,
                               const std::function<Status(api::Roll&)>& change) {
   api::Roll after;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const StoredRoll before, read_roll(client, id));
+    ASSIGN_OR_RETURN(const StoredRoll before, read_roll(client.store(), id));
     after = before.roll;
-    const Status changed = change(after);
-    if (!is_called_off(after)) RETURN_IF_ERROR(check_vouched(before));
-    RETURN_IF_ERROR(changed);
+    RETURN_IF_ERROR(change(after));
     ASSIGN_OR_RETURN(const auto written, write_roll(client, before, after));
     return written.has_value();
   }));
@@ -299,17 +299,16 @@ Status forget_old_rolls(Store& store, size_t kept) {
   std::erase_if(ended, is_open);
   ended.resize(ended.size() - std::min(ended.size(), kept));
   for (const api::Roll& head : ended) {
-    ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(head.id())));
+    const std::string key = head_key(head.id());
+    ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_head(head.id())));
     if (is_open(head_in(snapshot, head.id()).value_or(head))) continue;
-    std::vector<Transaction> erasures;
-    for (const auto& [key, entry] : snapshot.entries)
-      erasures.push_back({.writes = {Write::erase(key)}});
-    Transaction erasure{.conditions = unchanged(head.id(), snapshot.revision,
-                                                snapshot.value_of(head_key(head.id())))};
-    erasure.add_parts(std::move(erasures));
-    RETURN_IF_ERROR(store.transact(erasure).status());
+    // The head goes first, since a roll that had lost only some hosts would take them for pending.
+    RETURN_IF_ERROR(store
+                        .transact({unchanged(head.id(), snapshot.revision, snapshot.value_of(key)),
+                                   {Write::erase(key), {erasing_key(head.id()), head.id()}}})
+                        .status());
   }
-  return ok();
+  return erase_remains(store);
 }
 
 Result<std::unique_ptr<LeasedKey>> acquire_runner_lease(Store& store, const std::string& id) {

@@ -5,8 +5,9 @@
 //   heads/ID        api::Roll without its hosts; every change rewrites it, and is conditional on it
 //   members/ID      the hosts' names, a line each
 //   hosts/ID/HOST   api::RollHost; if it is absent, the host is pending
-//   vouchers/ID/    see voucher.h
+//   vouchers/ID/    left by release 0.1.0, and erased with the roll
 //   alive/ID        there while a runner renews its lease
+//   erasing/ID      there from when the head is erased until the rest is
 //   opened          rewritten whenever a roll starts or is taken up again
 //
 // The head names the runner, so one that has been replaced can write nothing. A host's cordon
@@ -28,8 +29,7 @@ namespace caravan {
 struct StoredRoll {
   api::Roll roll;
   Revision revision = Revision::kNone;
-  bool vouched = false;  // It is known to be what an operator last made of it.
-  std::string head;      // The very bytes of its head in etcd.
+  std::string head;  // The very bytes of its head in etcd.
 };
 
 using Rolls = std::vector<api::Roll>;
@@ -39,10 +39,6 @@ Result<Rolls> read_roll_heads(Store& store);
 Result<api::Roll> read_roll_head(Store& store, const std::string& id);
 Result<Rolls> with_hosts(Store& store, Rolls heads);
 Result<StoredRoll> read_roll(Store& store, const std::string& id);
-// The same, and finds out whether it is vouched for. Nothing may be done on the word of another.
-Result<StoredRoll> read_roll(const Client& client, const std::string& id);
-// PERMISSION_DENIED, saying what to do, if it is not.
-Status check_vouched(const StoredRoll& stored);
 // For each site, the roll that is open there, or else its last.
 Result<Rolls> read_current_rolls(Store& store);
 Result<bool> has_changed(Store& store, const StoredRoll& stored);
@@ -51,11 +47,14 @@ Result<bool> has_changed(Store& store, const StoredRoll& stored);
 Status check_sites_are_free(Store& store, const api::Roll& roll);
 
 // Gives what is now stored, or nothing if the roll has changed since `before`, if only by an
-// earlier try of this same write. For a new roll, `before` is empty. A roll that was not vouched
-// for stays so.
+// earlier try of this same write. For a new roll, `before` is empty.
+//
+// A change to more than so many hosts takes several transactions, and may be left half done. Only a
+// takeover or an operator's order can be that large, and either can simply be repeated.
+inline constexpr size_t kMostHostsAtOnce = 800;
 Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredRoll& before,
                                              api::Roll after);
-// Reads, changes and writes until that works. A roll that is not vouched for can only be cancelled.
+// Reads, changes and writes until that works.
 Result<api::Roll> change_roll(const Client& client, const std::string& id,
                               const std::function<Status(api::Roll&)>& change);
 // Erases all but the newest `kept` of the rolls that are not open.

@@ -1,6 +1,10 @@
 #include "control/fleet/roll_store.h"
 
+#include <poll.h>
+
 #include "base/ids.h"
+#include "base/number.h"
+#include "base/process.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/launch.h"
 #include "control/fleet/roll.h"
@@ -25,6 +29,7 @@ class RollStore : public RegistryFixture {
     api::RollOptions options;
     if (!site.empty()) (*options.mutable_selector())["site"] = site;
     options.set_exec(hook);
+    options.set_no_restart(true);
     options.set_max_parallel(3);
     options.set_max_unavailable(3);
     return start_roll(client_, must(make_roll(id, options, fleet_, ++now_ms_)));
@@ -45,7 +50,7 @@ class RollStore : public RegistryFixture {
   }
 
   void step() {
-    const StoredRoll stored = must(read_roll(client_, "r1"));
+    const StoredRoll stored = must(read_roll(client_.store(), "r1"));
     ASSERT_TRUE(must(write_roll(client_, stored, stepped(stored.roll))));
   }
 
@@ -178,6 +183,24 @@ TEST_P(RollStore, ForgetsOldRollsWholeButNoOpenOne) {
     EXPECT_THAT(key, testing::Not(testing::HasSubstr("r1")));
 }
 
+TEST_P(RollStore, ARollOfThousandsOfDeadHostsEndsAndIsForgotten) {
+  constexpr int kHosts = 3200;
+  fleet_.clear();
+  for (int i = 0; i < kHosts; ++i) fleet_[fmt::format("h{}", i)].set_state(api::Host::UNREACHABLE);
+  must(start_with("r1", "patch"));
+  StoredRoll stored = must(read_roll(client_.store(), "r1"));
+  while (!is_over(stored.roll)) {
+    api::Roll next = stored.roll;
+    next.mutable_options()->set_max_failures(kHosts);
+    advance(next, fleet_, {}, 2);
+    defer_surplus(stored.roll, next);
+    stored = must(write_roll(client_, stored, next)).value_or(stored);
+  }
+  EXPECT_EQ(count_hosts(stored.roll, api::RollHost::FAILED), kHosts);
+  must(forget_old_rolls(*store_, 0));
+  EXPECT_EQ(must(store_->read({KeyRange::under("/caravan/roll/")})).entries.size(), 1);
+}
+
 TEST_P(RollStore, OptionsAreNotChangedUnderAnotherOperatorsRunner) {
   const TestAuthority authority;
   const Issued issued =
@@ -211,19 +234,54 @@ TEST(Hook, ASealTakesTheOperatorsKeyAndCoversTheCommand) {
 
 TEST(Hook, IsToldItsHostAndItsFailureIsExplained) {
   const auto ignore = [](const std::string&) {};
-  must(run_hook(R"(test "$1 $CARAVAN_HOST" = "h1 h1")", "h1", ignore).result);
-  EXPECT_THAT(run_hook("exit 7", "h1", ignore).result, FailsWith(Code::kInternal, "exited with 7"));
+  must(run_hook(R"(test "$1 $CARAVAN_HOST" = "h1 h1")", "h1", 1h, ignore).result);
+  EXPECT_THAT(run_hook("exit 7", "h1", 1h, ignore).result,
+              FailsWith(Code::kInternal, "exited with 7"));
+}
+
+TEST(Hook, ItsTimeoutEndsChildrenThatHaveLeftItsProcessGroup) {
+  std::vector<Fd> children;
+  const HookEnding ending =
+      run_hook("(setsid sleep 30 & echo $!); setsid env -i sleep 30 & echo $!; wait", "h1", 3s,
+               [&](const std::string& line) {
+                 if (const auto child = parse_number<pid_t>(line))
+                   children.push_back(must(watch_process(*child)));
+               });
+  EXPECT_THAT(ending.result, FailsWith(Code::kDeadlineExceeded, "--hook-timeout"));
+  ASSERT_EQ(children.size(), 2);
+  for (const Fd& child : children) {
+    pollfd ended{.fd = child.get(), .events = POLLIN};
+    EXPECT_EQ(::poll(&ended, 1, 0), 1);
+  }
 }
 
 TEST(Hook, AllItsLinesArePassedOnAndTheLastAreKept) {
   size_t lines = 0;
   const HookEnding ending = run_hook(R"(seq 5000; sleep 0.2; printf '%0999d\nbad\033\377' 0 >&2)",
-                                     "h1", [&](const std::string&) { ++lines; });
+                                     "h1", 1h, [&](const std::string&) { ++lines; });
   EXPECT_EQ(lines, 5002);
   ASSERT_EQ(ending.last_lines.size(), 10);
   EXPECT_EQ(ending.last_lines[7], "5000");
   EXPECT_EQ(ending.last_lines[8], std::string(300, '0'));
   EXPECT_EQ(ending.last_lines[9], "bad??");
+}
+
+TEST_P(RollStore, ATakeoverMayInterruptThousandsOfHooks) {
+  while (fleet_.size() < 3200) fleet_[fmt::format("h{}", fleet_.size())];
+  must(start_with("r1", "patch"));
+  const auto change = [&](const std::function<void(api::Roll&)>& edit) {
+    must(change_roll(client_, "r1", [&](api::Roll& roll) {
+      edit(roll);
+      return ok();
+    }));
+  };
+  change([](api::Roll& roll) {
+    for (RollHost& host : *roll.mutable_hosts()) host.set_step(RollHost::SERVICING);
+  });
+  change([](api::Roll& roll) { take_over(roll, "second"); });
+  const api::Roll roll = must(read_roll(*store_, "r1")).roll;
+  EXPECT_EQ(roll.runner(), "second");
+  EXPECT_EQ(count_hosts(roll, RollHost::INTERRUPTED), fleet_.size());
 }
 
 TEST_P(RollStore, ARunnerDoesNotWriteBackARollThatHasBeenErased) {

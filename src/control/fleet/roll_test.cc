@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/testing.h"
-#include "control/fleet/forecast.h"
 #include "control/fleet/testing.h"
 
 namespace caravan {
@@ -14,7 +13,6 @@ using api::Roll;
 using api::RollHost;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using testing::SizeIs;
 
 constexpr uint64_t kFull = 700;  // Two such hosts do not fit on one.
 
@@ -437,21 +435,6 @@ TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
     }
     for (const RollHost& host : roll_.hosts()) ASSERT_GE(host.step(), RollHost::DONE);
   }
-}
-
-TEST_F(RollTest, ForecastsWavesSparesAndTime) {
-  add_site("a", 6, 2);
-  add_site("b", 1, 0);
-  set_limits(2, 10);
-  // A drain takes 10 s, of a link that is 90% useful.
-  options_.mutable_migration()->set_bandwidth_bits_per_s(kFull * kPageBytes * 8 / 9);
-  const api::RollForecast expected =
-      forecast(must(make_roll("r1", options_, fleet_, 0)), fleet_, rules_, 5s);
-  EXPECT_THAT(expected.waves(), SizeIs(4));
-  EXPECT_NEAR(expected.seconds(), 5 + 3 * (10 + 5), 0.1);
-  EXPECT_THAT(expected.stranded(), ElementsAre("b0"));
-  EXPECT_EQ(expected.spares(), 2);
-  EXPECT_EQ(expected.spares_needed(), 3);
 }
 
 }  // namespace

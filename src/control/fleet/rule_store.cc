@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "control/client/parallel.h"
 #include "registry/access.h"
 #include "registry/keys.h"
+#include "registry/listing.h"
 
 namespace caravan {
 namespace {
@@ -131,8 +133,8 @@ Status delete_rule(Store& store, const std::string& name) {
   return store.transact({{same}, {Write::erase(keys::rule(name)), {kDeletions, name}}}).status();
 }
 
-// The edition stops a migration. The wait is for `vm create`, and for agents of an earlier release,
-// which know no provisos. Without rules a label binds nothing, and must get no migration refused.
+// The edition stops a migration. The wait is for `vm create`. Without rules a label binds nothing,
+// and must get no migration refused.
 Status put_in_force(Store& store) {
   const KeyRange turns = KeyRange::under(keys::placing(""));
   ASSIGN_OR_RETURN(const Snapshot rules, store.read({KeyRange::under(keys::rule())}));
@@ -165,7 +167,31 @@ Result<std::vector<api::Rule>> read_rules(Store& store) {
 }
 
 Result<RuleMap> read_rule_map(const Client& client) {
-  return map_rules(client.store(), [&] { return client.registry().vms(); });
+  RuleMap map;
+  ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
+  if (rules.empty()) return map;
+  store::Query query;
+  query.set_only_labelled(true);
+  ASSIGN_OR_RETURN(FoundVms found, find_vms(client.store(), query));
+  for (const records::Vm& vm : found.vms)
+    map.add(vm.host(), bindings_of(vm.name(), found.labels[vm.name()], rules));
+  return map;
+}
+
+Result<RuleMap> read_rule_map(const Client& client, const Fleet& hosts) {
+  constexpr size_t kMostReadSingly = 64;
+  if (hosts.size() > kMostReadSingly) return read_rule_map(client);
+  return map_rules(client.store(), [&]() -> Result<std::vector<records::Vm>> {
+    std::vector<std::string> names;
+    for (const auto& [name, host] : hosts) names.push_back(name);
+    std::vector<records::Vm> vms;
+    for (const auto& some :
+         map_in_parallel(names, [&](const auto& name) { return client.registry().vms_on(name); })) {
+      RETURN_IF_ERROR(some.status());
+      vms.insert(vms.end(), some->begin(), some->end());
+    }
+    return vms;
+  });
 }
 
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host) {

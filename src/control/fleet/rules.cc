@@ -31,6 +31,13 @@ void RuleMap::move_all(const std::string& from, const std::string& to) {
   add(to, std::exchange(by_host_[from], {}));
 }
 
+void RuleMap::move(const std::set<std::string>& vms, const std::string& from,
+                   const std::string& to) {
+  if (vms.empty() || on(from).empty()) return;
+  for (const Binding& binding : std::exchange(by_host_[from], {}))
+    by_host_[vms.contains(binding.vm) ? to : from].push_back(binding);
+}
+
 const Bindings& RuleMap::on(const std::string& host) const {
   static const Bindings kNone;
   const auto found = by_host_.find(host);

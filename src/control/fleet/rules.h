@@ -6,6 +6,7 @@
 // on moving together.
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ class RuleMap {
  public:
   void add(const std::string& host, const Bindings& bindings);
   void move_all(const std::string& from, const std::string& to);
+  void move(const std::set<std::string>& vms, const std::string& from, const std::string& to);
 
   const Bindings& on(const std::string& host) const;
   // Why the group may not come to `host`. Empty if it may.

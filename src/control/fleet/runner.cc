@@ -9,14 +9,17 @@
 #include <thread>
 
 #include "base/mutex.h"
+#include "base/process.h"
 #include "base/random.h"
 #include "control/client/hosts.h"
+#include "control/client/parallel.h"
 #include "control/fleet/cordon.h"
-#include "control/fleet/footprints.h"
+#include "control/fleet/fleet_view.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/host_task.h"
+#include "control/fleet/roll_preparer.h"
 #include "control/fleet/roll_store.h"
-#include "control/fleet/rule_store.h"
+#include "control/fleet/schedule.h"
 #include "control/fleet/stocking.h"
 #include "control/fleet/window.h"
 
@@ -27,10 +30,9 @@ using api::RollHost;
 using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kPollInterval = 250ms;
-constexpr Duration kFleetInterval = 2s;
-// What a task saw of a host is newer than what the registry says, for about this long.
-constexpr Duration kFiguresLag = 2s;
-constexpr Duration kLivenessLag = 6s;
+
+// An ending and a beginning may each change a second host's lodgers.
+static_assert(4 * kMostTurnsAtOnce + kMostIdleChanges <= kMostHostsAtOnce);
 
 // Unique, and tells an operator where to look.
 std::string runner_name() {
@@ -61,8 +63,7 @@ bool is_open_now(const std::string& window) {
 // else happens in the thread that calls `run`.
 class Runner {
  public:
-  Runner(const Client& client, const RunnerOptions& options, bool first)
-      : client_(client), options_(options), first_(first) {}
+  Runner(const Client& client, const RunnerOptions& options) : client_(client), options_(options) {}
   Runner(const Runner&) = delete;
   Runner& operator=(const Runner&) = delete;
   ~Runner() { directive_ = Directive::kLeave; }
@@ -78,6 +79,7 @@ class Runner {
       more = stepped.value_or(true);
       if (!more) ended_.close();
     }
+    if (is_over(stored_.roll)) preparer_.finish(stored_.roll);
     return ok();
   }
 
@@ -85,12 +87,12 @@ class Runner {
   struct Ending {
     RollHost::Step step;
     Status result;
-    std::vector<api::Host> seen;  // Its host and its destination, afterwards.
+    std::vector<api::Host> seen;  // Its host and the other ends of its moves, afterwards.
     std::vector<std::string> hook_output;
     int64_t hook_began_ms = 0;
     int64_t hook_ended_ms = 0;
     bool put_off = false;
-    std::optional<api::HookClaim> other_claim;  // The host had it, in place of this task's.
+    std::string earlier_hook;  // Why none was run, if one may still be running.
   };
 
   // Returns whether there is more to do.
@@ -100,19 +102,20 @@ class Runner {
     if (is_over(roll)) return false;
     RETURN_IF_ERROR(check_as_ordered());
     if (in_charge_ && roll.runner() != name_) return false;
-    RETURN_IF_ERROR(refresh_fleet());
-    RETURN_IF_ERROR(refresh_rules());
+    RETURN_IF_ERROR(view_.refresh(roll));
 
     const bool leaving = options_.leaving;
     directive_ = leaving                                 ? Directive::kLeave
                  : roll.state() == api::Roll::CANCELLING ? Directive::kCancel
                                                          : Directive::kGoOn;
     MutexLock lock(mutex_);
-    const std::map<std::string, Ending> endings = endings_;
+    const std::map<std::string, Ending> endings(
+        endings_.begin(), std::ranges::next(endings_.begin(), kMostTurnsAtOnce, endings_.end()));
     lock.unlock();
 
     api::Roll next = decide(endings, leaving);
-    RETURN_IF_ERROR(name_lodgers(next));
+    defer_surplus(roll, next);
+    RETURN_IF_ERROR(name_new_lodgers(next));
     // Hosts that this write begins, and not those that are taken over.
     std::set<std::string> fresh;
     for (int i = 0; i < next.hosts_size(); ++i) {
@@ -128,25 +131,26 @@ class Runner {
     for (const auto& [host, ending] : endings) {
       tasks_.erase(host);
       if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
-      if (ending.step != RollHost::DRAINING) claimants_.erase(host);
       const MutexLock locked(mutex_);
       endings_.erase(host);
     }
+    if (std::max(std::ssize(endings), std::ssize(fresh)) >= kMostTurnsAtOnce) ended_.signal();
     if (leaving) return !tasks_.empty();
     for (const RollHost& host : roll.hosts()) {
       if (is_under_way(host) && !tasks_.contains(host.name()))
         start_task(host, emptied.contains(host.name()), fresh.contains(host.name()));
     }
-    stocker_.stock_waiting_spares(roll, rules_);
+    stocker_.stock_waiting_spares(roll, view_.rules);
+    preparer_.follow(roll, view_.fleet, view_.rules);
     return !is_over(roll);
   }
 
   Status catch_up() {
     ASSIGN_OR_RETURN(const bool changed, has_changed(client_.store(), stored_));
     if (!changed && stored_.revision != Revision::kNone) return ok();
-    ASSIGN_OR_RETURN(StoredRoll found, read_roll(client_, options_.roll.id()));
+    ASSIGN_OR_RETURN(StoredRoll found, read_roll(client_.store(), options_.roll.id()));
     // What this runner's tasks have done since would be taken for the earlier steps' endings.
-    if (found.vouched && found.roll.writes() < stored_.roll.writes() && in_charge_) {
+    if (found.roll.writes() < stored_.roll.writes() && in_charge_) {
       return error(Code::kDataLoss,
                    "roll {} has gone back to an earlier state, so etcd must have been restored; "
                    "see docs/etcd.md",
@@ -154,63 +158,18 @@ class Runner {
     }
     stored_ = std::move(found);
     options_.log.count(stored_.roll);
-    next_rules_ = {};  // An operator who retries a host may just have deleted its rule.
+    view_.doubt_rules();  // An operator who retries a host may just have deleted its rule.
     return ok();
   }
 
-  // Without a hook it winds a roll down, whoever wrote that.
   Status check_as_ordered() const {
     const api::Roll& roll = stored_.roll;
-    if (options_.hook || !is_called_off(roll)) RETURN_IF_ERROR(check_vouched(stored_));
     if (!options_.hook || plan_of(roll) == plan_) return ok();
     api::Roll amended = options_.roll;
     *amended.mutable_options() = roll.options();
     if (plan_of(amended) == plan_of(roll) && roll.options().exec() == *options_.hook) return ok();
     return error(Code::kDataLoss, "another operator has rewritten the hosts or the hook of roll {}",
                  roll.id());
-  }
-
-  // With rules this reads every VM's record, so a large fleet's are read less often. They are only
-  // for planning, since each drain checks them again.
-  Status refresh_rules() {
-    const Instant began = Clock::now();
-    if (began < next_rules_) return ok();
-    ASSIGN_OR_RETURN(rules_, read_rule_map(client_));
-    next_rules_ = began + std::max(kFleetInterval, 20 * (Clock::now() - began));
-    return ok();
-  }
-
-  Status refresh_fleet() {
-    if (Clock::now() < next_refresh_) return ok();
-    ASSIGN_OR_RETURN(Fleet published, read_fleet(client_, /*live=*/false));
-    if (fleet_.empty()) {
-      // An operator may have made or moved VMs a moment ago.
-      ASSIGN_OR_RETURN(const std::vector<api::Host> asked, list_hosts(client_));
-      for (const api::Host& host : asked) {
-        if (host.state() != api::Host::UNREACHABLE) note_seen(host);
-      }
-    }
-    std::erase_if(fleet_, [&](const auto& known) { return !published.contains(known.first); });
-    for (auto& [name, host] : published) {
-      if (Clock::now() >= seen_until_[name] || !fleet_.contains(name))
-        fleet_[name] = std::move(host);
-    }
-    deleted_.clear();
-    for (const RollHost& host : stored_.roll.hosts()) {
-      if (published.contains(host.name())) continue;
-      deleted_.insert(host.name());
-      api::Host& unknown = fleet_[host.name()];
-      unknown.set_name(host.name());
-      unknown.set_state(api::Host::UNREACHABLE);
-    }
-    next_refresh_ = Clock::now() + kFleetInterval;
-    return ok();
-  }
-
-  void note_seen(const api::Host& host) {
-    fleet_[host.name()] = host;
-    seen_until_[host.name()] =
-        Clock::now() + (host.state() == api::Host::UNREACHABLE ? kLivenessLag : kFiguresLag);
   }
 
   api::Roll decide(const std::map<std::string, Ending>& endings, bool leaving) {
@@ -221,47 +180,63 @@ class Runner {
       if (options_.hook) next.set_seal(seal_of(next, client_.security()));
     }
     for (const auto& [name, ending] : endings) {
-      for (const api::Host& host : ending.seen) note_seen(host);
-      // The next turn may come before the rules are read again.
-      if (ending.result.ok() && ending.seen.size() > 1)
-        rules_.move_all(name, ending.seen[1].name());
+      for (const api::Host& host : ending.seen) view_.note_seen(host);
+      if (ending.step == RollHost::RETURNING) view_.note_serviced(view_.fleet.at(name));
       RollHost& member = *find_host(next, name);
+      if (ending.step == RollHost::DRAINING && ending.result.ok() && ending.seen.size() > 1)
+        note_drained(member, ending.seen.back().name());
       // Its hook was not started, so it is as if the drain had ended so.
       if (ending.step == RollHost::DRAINING && member.step() == RollHost::SERVICING)
         member.set_step(RollHost::DRAINING);
-      if (ending.other_claim) {
-        note_earlier_hook(next, name, *ending.other_claim);
+      if (!ending.earlier_hook.empty()) {
+        note_earlier_hook(next, name, ending.earlier_hook);
         continue;
       }
       if (ending.put_off) put_off(next, name);
       // One who leaves records only how hooks ended. The next runner does the other steps again.
       if (ending.put_off || (leaving && ending.step != RollHost::SERVICING)) continue;
-      end_step(next, fleet_.at(name), ending.result, unix_ms());
+      end_step(next, view_.fleet.at(name), ending.result, unix_ms());
       if (ending.step != RollHost::SERVICING) continue;
       member.set_hook_began_unix_ms(ending.hook_began_ms);
       member.set_hook_ended_unix_ms(ending.hook_ended_ms);
       if (!ending.result.ok())
         member.mutable_hook_output()->Assign(ending.hook_output.begin(), ending.hook_output.end());
     }
-    for (const std::string& name : deleted_) excuse_deleted(next, name, unix_ms());
+    for (const std::string& name : view_.deleted) excuse_deleted(next, name, unix_ms());
     note_cordons(next);
     if (leaving) return next;
-    if (next.state() == api::Roll::RUNNING) footprints_.survey(client_, next, fleet_);
-    if (next.state() != api::Roll::RUNNING || footprints_.empty()) {
-      advance(next, fleet_, rules_, unix_ms());
-    } else {
-      advance(next, footprints_.applied_to(fleet_), rules_, unix_ms());
+    const auto go_on = [&] {
+      return advance(next, view_.fleet, view_.rules, unix_ms(), &view_.surveys);
+    };
+    if (const std::vector<std::string> doubtful = go_on(); !doubtful.empty()) {
+      view_.survey(doubtful);
+      go_on();
     }
     return next;
   }
 
-  // Before the drain that mixes them with others.
-  Status name_lodgers(api::Roll& next) const {
+  // The next turn may come before the rules are read again.
+  void note_drained(const RollHost& host, const std::string& destination) {
+    for (const api::Placement::Group& part : host.split())
+      view_.rules.move({part.vms().begin(), part.vms().end()}, host.name(), part.destination());
+    view_.rules.move_all(host.name(), destination);
+  }
+
+  Status name_new_lodgers(api::Roll& next) const {
+    std::vector<RollHost*> hosts;
     for (int i = 0; i < next.hosts_size(); ++i) {
-      RollHost& host = *next.mutable_hosts(i);
-      if (!host.has_lodgers() || stored_.roll.hosts(i).has_lodgers()) continue;
-      ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, client_.registry().vms_on(host.name()));
-      for (const records::Vm& vm : vms) host.add_lodgers(vm.name());
+      if (next.hosts(i).has_lodgers() && !stored_.roll.hosts(i).has_lodgers())
+        hosts.push_back(next.mutable_hosts(i));
+    }
+    if (hosts.empty()) return ok();
+    const VmNames taken = all_lodgers(next);
+    const auto owned = map_in_parallel(
+        hosts, [&](const RollHost* host) { return client_.registry().vms_on(host->name()); });
+    for (size_t i = 0; i < hosts.size(); ++i) {
+      RETURN_IF_ERROR(owned[i].status());
+      VmNames vms;
+      for (const records::Vm& vm : *owned[i]) vms.insert(vm.name());
+      name_lodgers(*hosts[i], vms, taken);
     }
     return ok();
   }
@@ -270,7 +245,7 @@ class Runner {
   void note_cordons(const api::Roll& next) {
     for (int i = 0; i < next.hosts_size(); ++i) {
       const RollHost& member = next.hosts(i);
-      api::Host& host = fleet_.at(member.name());
+      api::Host& host = view_.fleet.at(member.name());
       const bool released = stored_.roll.hosts(i).cordoned() && !member.cordoned() &&
                             (host.cordoned_by().ends_with(next.id()) ||
                              (member.step() == RollHost::DONE && has_only_a_rolls_cordon(host)));
@@ -298,19 +273,11 @@ class Runner {
   Result<StoredRoll> try_store(const api::Roll& next) {
     ASSIGN_OR_RETURN(std::optional<StoredRoll> written, write_roll(client_, stored_, next));
     if (written) return *std::move(written);
-    ASSIGN_OR_RETURN(StoredRoll found, read_roll(client_, next.id()));
-    if (stored_.vouched) RETURN_IF_ERROR(check_vouched(found));
-    return found;
+    return read_roll(client_.store(), next.id());
   }
 
   void start_task(const RollHost& host, bool emptied, bool fresh) {
-    const uint64_t claimant = claimants_.try_emplace(host.name(), fresh_seed()).first->second;
-    HostTask task{client_, stored_.roll.id(), name_,   stored_.roll.options(),
-                  host,    directive_,        claimant};
-    if (!first_) {
-      task.unseen_since_unix_ms =
-          host.half_serviced() ? host.started_unix_ms() : stored_.roll.started_unix_ms();
-    }
+    HostTask task{client_, stored_.roll.id(), name_, stored_.roll.options(), host, directive_};
     std::vector<std::string> lodgers;
     if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
       lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
@@ -341,22 +308,22 @@ class Runner {
       return {kStep, error(Code::kDataLoss,
                            "etcd says that it is drained, but this runner did not drain it")};
     }
-    const Result<api::HookClaim> claim = task.clear_for_hook();
-    if (!claim.ok()) return {RollHost::DRAINING, claim.status()};
-    if (claim->claimant() != task.claimant) return {.step = kStep, .other_claim = *claim};
+    const Result<std::string> earlier = task.clear_for_hook();
+    if (!earlier.ok()) return {RollHost::DRAINING, earlier.status()};
+    if (!earlier->empty()) return {.step = kStep, .earlier_hook = *earlier};
     const int64_t began_ms = unix_ms();
-    auto [result, lines] = run_hook(*options_.hook, host, [&](const std::string& line) {
-      options_.log.quote_hook(host, line);
-    });
+    auto [result, lines] =
+        run_hook(*options_.hook, host, hook_timeout(task.options),
+                 [&](const std::string& line) { options_.log.quote_hook(host, line); });
     const int64_t ended_ms = unix_ms();
-    task.end_hook(*claim);
+    if (!absl::IsDeadlineExceeded(result)) task.end_hook();
     return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
   }
 
   // Placement may have chosen it. The host's VMs were named then, since it may have doubled up.
-  std::string destination_of(const RollHost& host) const {
-    if (!host.destination().empty() || host.lodgers().empty()) return host.destination();
-    return client_.registry().vm(host.lodgers(0)).value_or(records::Vm()).host();
+  std::vector<std::string> drained_to(const RollHost& host) const {
+    if (!destinations_of(host).empty() || host.lodgers().empty()) return destinations_of(host);
+    return {client_.registry().vm(host.lodgers(0)).value_or(records::Vm()).host()};
   }
 
   Ending perform(const HostTask& task, const std::vector<std::string>& lodgers) const {
@@ -364,6 +331,11 @@ class Runner {
     // Kept so that all of the task's calls share a connection.
     const Result<AgentClient> agent = client_.agent(host.name());
     const bool draining = host.step() == RollHost::DRAINING;
+    std::vector involved = {host.name()};
+    if (host.step() == RollHost::REFILLING) {
+      for (const auto& [owner, vms] : task.locate(lodgers).value_or(HostTask::Owners()))
+        involved.push_back(owner);
+    }
     Ending ending{host.step(), draining                             ? task.empty_host()
                                : host.step() == RollHost::REFILLING ? task.refill(lodgers)
                                                                     : task.await_return()};
@@ -373,7 +345,8 @@ class Runner {
     // What is seen of the host next then shows what its files hold now.
     if (draining && ending.result.ok() && !task.options.exec().empty())
       ending.result = agent.ok() ? agent->check_templates().status() : agent.status();
-    for (const std::string& name : {host.name(), draining ? destination_of(host) : ""}) {
+    if (draining) std::ranges::move(drained_to(host), std::back_inserter(involved));
+    for (const std::string& name : involved) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
         ending.seen.push_back(*std::move(seen));
@@ -385,21 +358,13 @@ class Runner {
 
   const Client& client_;
   const RunnerOptions& options_;
-  const bool first_;  // The roll is this process's own, and has had no other runner.
   const std::string name_ = runner_name();
   const std::string plan_ = plan_of(options_.roll);
   bool in_charge_ = false;
   StoredRoll stored_{options_.roll};
-  RuleMap rules_;
-  Instant next_rules_{};
-  Fleet fleet_;
-  std::map<std::string, Instant> seen_until_;
-  Instant next_refresh_{};
-  std::set<std::string> deleted_;  // Hosts of the roll that the fleet no longer has.
-  // By host. One is kept until its hook has run, since the reply to a claim can be lost.
-  std::map<std::string, uint64_t> claimants_;
-  Footprints footprints_;
-  Stocker stocker_{client_, fleet_, options_.log};
+  RollPreparer preparer_{client_, options_.log};
+  FleetView view_{client_};
+  Stocker stocker_{client_, view_.fleet, options_.log};
 
   std::atomic<Directive> directive_ = Directive::kGoOn;
   Notifier ended_;
@@ -421,6 +386,7 @@ Result<Fleet> read_fleet(const Client& client, bool live) {
 Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
   Store& store = client.store();
   const std::string& id = options.roll.id();
+  allow_all_descriptors();  // Each drain and each hook needs some.
   std::string announced;
   for (; !options.leaving; std::this_thread::sleep_for(kPollInterval)) {
     const Result<api::Roll> head = read_roll_head(store, id);
@@ -434,10 +400,9 @@ Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
     }
     const auto lease = acquire_runner_lease(store, id);
     if (!lease.ok() || *lease == nullptr) continue;
-    RETURN_IF_ERROR(Runner(client, options, options.is_new && head->runner().empty()).run());
+    RETURN_IF_ERROR(Runner(client, options).run());
   }
-  ASSIGN_OR_RETURN(StoredRoll last, read_roll(client, id));
-  if (options.hook && !is_called_off(last.roll)) RETURN_IF_ERROR(check_vouched(last));
+  ASSIGN_OR_RETURN(StoredRoll last, read_roll(client.store(), id));
   return std::move(last.roll);
 }
 

@@ -12,18 +12,14 @@
 
 namespace caravan {
 
-// As `list_hosts` gives it if `live`, and otherwise from the registry alone.
-Result<Fleet> read_fleet(const Client& client, bool live);
-
 struct RunnerOptions {
-  // As it was ordered. The runner stops if etcd comes to hold what no operator has vouched for, or
-  // another hook, selector or list of hosts.
+  // As it was ordered. The runner stops if etcd comes to hold another hook, selector or list of
+  // hosts.
   api::Roll roll;
   std::optional<std::string> hook;  // Never taken from etcd. None is for winding a roll down.
   // Once set, nothing new begins, and the runner returns when its hooks have ended.
   const std::atomic<bool>& leaving;
   RollLog& log;
-  bool is_new = false;  // This process has just made the roll.
 };
 
 // Runs the roll until it is over, or stands by for as long as another process does. Any number of

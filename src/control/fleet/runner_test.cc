@@ -8,6 +8,7 @@
 #include "base/testing.h"
 #include "control/fleet/launch.h"
 #include "control/fleet/roll_store.h"
+#include "control/fleet/site.h"
 #include "registry/memory_store.h"
 
 namespace caravan {
@@ -47,7 +48,7 @@ TEST(Runner, RunsNoHookOnAHostThatItDidNotDrain) {
   api::RollOptions options;
   options.set_exec("echo rebooting; exit 1");
   options.set_max_parallel(1);
-  api::Roll roll = must(make_roll("r-1", options, must(read_fleet(client, false)), unix_ms()));
+  api::Roll roll = must(make_roll("r-1", options, must(read_fleet(client)), unix_ms()));
   must(pause_roll(roll, "ada"));
   roll = must(start_roll(client, roll));
 
@@ -79,23 +80,47 @@ TEST(Runner, RunsNoHookOnAHostThatItDidNotDrain) {
   EXPECT_THAT(host.hook_output(), testing::IsEmpty());
 }
 
+// 0.1.0 stored no word on a reboot unless it was to wait for one.
+TEST(Runner, GuessesNothingOfARollThatDoesNotSayWhetherItsHookReboots) {
+  const Client client(std::make_shared<MemoryStore>(), nullptr);
+  const EmptyAgent agent(client.registry());
+  api::RollOptions options;
+  options.set_exec("true");
+  options.set_return_timeout_ms(1);
+  must(start_roll(client, must(make_roll("r-1", options, must(read_fleet(client)), unix_ms()))));
+  EXPECT_THAT(amend_roll(client, "r-1", options, std::identity()),
+              FailsWith(Code::kInvalidArgument, "--no-restart"));
+
+  const api::Roll roll = must(change_roll(client, "r-1", [](api::Roll& stored) {
+    stored.mutable_hosts(0)->set_step(RollHost::RETURNING);
+    stored.mutable_hosts(0)->set_cordoned(true);
+    stored.mutable_hosts(0)->set_hook_ended_unix_ms(unix_ms());
+    return cancel_roll(stored, "ada");
+  }));
+  const std::atomic<bool> leaving = false;
+  RollLog log([](const std::string&) {});
+  const RollHost host = must(run_roll(client, {roll, std::nullopt, leaving, log})).hosts(0);
+  EXPECT_TRUE(host.cordoned());
+  EXPECT_THAT(host.reason(), testing::HasSubstr("may have ordered a reboot"));
+}
+
 TEST(Runner, StopsIfItsRollGoesBackToAnEarlierState) {
   const Client client(std::make_shared<MemoryStore>(), nullptr);
   const EmptyAgent agent(client.registry());
   api::RollOptions options;
   options.set_exec("true");
   options.set_max_parallel(1);
-  api::Roll roll = must(make_roll("r-1", options, must(read_fleet(client, false)), unix_ms()));
+  api::Roll roll = must(make_roll("r-1", options, must(read_fleet(client)), unix_ms()));
   must(pause_roll(roll, "ada"));
   roll = must(start_roll(client, roll));
-  const std::string backup = must(read_roll(client, "r-1")).head;
+  const std::string backup = must(read_roll(client.store(), "r-1")).head;
 
   std::atomic<bool> leaving = false;
   RollLog log([](const std::string&) {});
   auto running = std::async(std::launch::async, [&] {
     return run_roll(client, {roll, options.exec(), leaving, log});
   });
-  while (must(read_roll(client, "r-1")).head == backup) std::this_thread::sleep_for(10ms);
+  while (must(read_roll(client.store(), "r-1")).head == backup) std::this_thread::sleep_for(10ms);
   must(client.store().transact({.writes = {{"/caravan/roll/heads/r-1", backup}}}));
   leaving = running.wait_for(1min) != std::future_status::ready;
   EXPECT_THAT(running.get(), FailsWith(Code::kDataLoss, "restored"));

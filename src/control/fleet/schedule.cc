@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <queue>
 #include <ranges>
 #include <set>
 
@@ -30,20 +31,21 @@ struct Member {
 
 class Site {
  public:
-  explicit Site(const RuleMap& rules) : rules_(&rules) {}
+  Site(const RuleMap& rules, const Surveys* surveys) : rules_(&rules), surveys_(surveys) {}
 
   void add(Member member, bool receiving, int64_t now_ms) {
     const api::Host& host = *member.host;
     if (awaits_refill(*member.progress)) lodgers_.push_back(member);
     if (is_under_way(*member.progress)) return note_under_way(is_moving(*member.progress));
     if (receiving || host.state() == api::Host::UNREACHABLE) return;
-    if (host.state() == api::Host::READY)
+    if (takes_vms(host))
       (host.vms() == 0 && member.is(RollHost::DONE) ? spares_ : occupied_).push_back(member);
     if (!member.is(RollHost::PENDING)) return;
     through_ = false;
+    has_special_hosts_ |= host.vms_real() > 0 || member.progress->failed_attempts() > 0;
     if (member.progress->retry_unix_ms() <= now_ms) {
       due_.push_back(member);
-    } else if (host.vms() == 0) {
+    } else if (host.vms() == 0 || !member.progress->split().empty()) {
       idle_ = false;  // It may yet become a spare.
     }
   }
@@ -59,17 +61,36 @@ class Site {
   size_t hosts_due() const { return due_.size(); }
   uint32_t drains() const { return drains_; }
 
-  std::optional<Turn> take_turn() {
-    std::optional<Turn> turn = along_a_chain();
-    if (!turn && idle_) turn = through_ ? refill() : without_a_spare();
-    if (!turn) return turn;
+  // Whether it has added a turn, or hosts to survey.
+  bool take_turn(Turns& next) {
+    if (!to_survey_.empty()) return false;
+    std::optional<Turn> turn = choose();
+    std::ranges::copy(to_survey_, std::back_inserter(next.to_survey));
+    if (!turn) return !to_survey_.empty();
     for (std::vector<Member>* const members : {&due_, &spares_, &occupied_}) {
       std::erase_if(*members, [&](const Member& each) {
-        return each.name() == turn->host || each.name() == turn->destination;
+        return each.name() == turn->host || each.name() == turn->destination ||
+               std::ranges::count(turn->split, each.name(), &api::Placement::Group::destination) >
+                   0;
       });
     }
     note_under_way(true);
-    return turn;
+    next.turns.push_back(*std::move(turn));
+    return true;
+  }
+
+  bool waits_for_a_spare() const {
+    return !has_special_hosts_ && spares_.empty() && !due_.empty() && due_.front().host->vms() > 0;
+  }
+
+  // It keeps only the hosts that are due and the spares up to date.
+  std::optional<Turn> take_turn_in_a_chain() {
+    const std::optional<Option> best = has_special_hosts_ ? std::nullopt : along_a_chain();
+    if (!best || best->cramps) return std::nullopt;
+    due_.erase(std::ranges::find(due_, best->turn.host, &Member::name));
+    std::erase_if(spares_,
+                  [&](const Member& each) { return each.name() == best->turn.destination; });
+    return best->turn;
   }
 
  private:
@@ -78,51 +99,171 @@ class Site {
     drains_ += moving ? 1 : 0;
   }
 
-  // A spare to which a drain has failed gets one more try, if there is nothing else to wait for.
-  std::optional<Turn> along_a_chain() const {
-    for (const Member& due : due_) {
-      if (due.host->vms() == 0) return Turn{due.name()};
-      const bool forgiving = idle_ && due.progress->failed_attempts() == 1;
-      if (const Member* to = best_for(due, spares_, forgiving)) return Turn{due.name(), to->name()};
+  bool waits_for_surveys(const std::vector<Member>& members) {
+    for (const Member& member : members) {
+      if (surveys_ != nullptr && member.host->vms() > 0 && !surveys_->contains(member.name()))
+        to_survey_.push_back(member.name());
     }
-    return std::nullopt;
+    return !to_survey_.empty();
   }
 
-  // Of the two groups, the one that will have moved less is the one to leave again.
-  std::optional<Turn> without_a_spare() const {
-    for (const Member& due : due_ | std::views::reverse | std::views::take(kLookAhead)) {
-      if (const Member* to = best_for(due, occupied_, /*forgiving=*/false))
-        return Turn{due.name(), to->name(), to->is(RollHost::PENDING) ? to->name() : due.name()};
+  // It has no guests if there is none.
+  const api::Census& survey_of(const Member& member) const {
+    const bool known = surveys_ != nullptr && surveys_->contains(member.name());
+    return known ? surveys_->at(member.name()) : api::Census::default_instance();
+  }
+
+  api::Census group_of(const Member& member) const {
+    const api::Census& survey = survey_of(member);
+    return survey.guests().empty() ? estimate_footprint(*member.host) : survey;
+  }
+
+  // A drain that could be begun.
+  struct Option {
+    Turn turn;
+    Headroom headroom;  // On the destination that has least.
+    bool cramps = false;
+  };
+
+  // Spares of the host's own size may keep a few more templates, and that must not hold a roll up.
+  Option option_for(const Member& due, const Member& to, const std::string& lodgers_of = "") const {
+    constexpr double kAboutAsMuch = 0.75;
+    const Headroom there = headroom_with(group_of(due), *to.host);
+    return {{due.name(), to.name(), lodgers_of, Turn::Kind::kDrain, there.is_tight()},
+            there,
+            there.is_tight() && there.cover() < kAboutAsMuch * headroom_of(*due.host).cover()};
+  }
+
+  static void keep_roomier(std::optional<Option>& best, Option other) {
+    if (!best || other.headroom.risk() < best->headroom.risk()) best = std::move(other);
+  }
+
+  // A host's figures count templates that no VM maps, and say nothing of single VMs. So before a
+  // site waits, settles for little room, or moves a real guest, its hosts are surveyed.
+  std::optional<Turn> choose() {
+    const auto has_real_guests = [](const Member& due) { return due.host->vms_real() > 0; };
+    if (std::ranges::any_of(due_, has_real_guests) && waits_for_surveys(due_)) return std::nullopt;
+    std::optional<Option> best = along_a_chain();
+    if (best && !best->cramps) return best->turn;
+    if (!spares_.empty() && waits_for_surveys(due_)) return std::nullopt;
+    if (!idle_) return std::nullopt;
+    if (through_) return refill();
+    if (std::optional<Option> doubled = doubling_up()) keep_roomier(best, *std::move(doubled));
+    if (!best || best->headroom.cover() < 1) {
+      if (waits_for_surveys(due_)) return std::nullopt;
+      if (std::optional<Option> split = splitting()) keep_roomier(best, *std::move(split));
     }
+    if (best) return best->turn;
     if (due_.empty()) return std::nullopt;
     return Turn{.host = due_.back().name(), .lodgers_of = due_.back().name()};
   }
 
-  std::optional<Turn> refill() const {
-    auto own = spares_ | std::views::filter(&Member::in_roll);
-    if (lodgers_.empty() || own.empty()) return std::nullopt;
-    const auto room = [](const Member& spare) { return free_bytes(*spare.host); };
-    return Turn{.host = std::ranges::max_element(own, {}, room)->name(),
-                .lodgers_of = lodgers_.front().name(),
+  // A spare to which a drain has failed gets one more try, if there is nothing else to wait for.
+  std::optional<Option> along_a_chain() const {
+    std::optional<Option> best;
+    for (const Member& due : due_) {
+      if (due.host->vms() == 0) return Option{{due.name()}};
+      const bool forgiving = idle_ && due.progress->failed_attempts() == 1;
+      const Member* const to = best_for(due, spares_, forgiving);
+      if (to == nullptr) continue;
+      Option option = option_for(due, *to);
+      if (!option.cramps) return option;
+      keep_roomier(best, std::move(option));
+    }
+    return best;
+  }
+
+  // Of the two groups, the one that will have moved less is the one to leave again.
+  std::optional<Option> doubling_up() const {
+    std::optional<Option> best;
+    for (const Member& due : due_ | std::views::reverse | std::views::take(kLookAhead)) {
+      const Member* const to = best_for(due, occupied_, /*forgiving=*/false);
+      if (to == nullptr) continue;
+      const bool stays = to->is(RollHost::PENDING) && !due.progress->has_lodgers();
+      Option option = option_for(due, *to, stays ? to->name() : due.name());
+      if (!option.turn.tight) return option;
+      keep_roomier(best, std::move(option));
+    }
+    return best;
+  }
+
+  // Of the emptiest host whose VMs can be split. They will come together again.
+  std::optional<Option> splitting() const {
+    for (const Member& due : due_ | std::views::reverse | std::views::take(kLookAhead)) {
+      std::vector<api::Host> others;
+      for (const std::vector<Member>* const members : {&spares_, &occupied_}) {
+        for (const Member& other : *members) {
+          if (other.host != due.host) others.push_back(*other.host);
+        }
+      }
+      const api::Census& group = survey_of(due);
+      Option option{{.host = due.name(), .lodgers_of = due.name()}};
+      option.turn.split =
+          propose_split(group, others, rules_->on(due.name()), *rules_, PartFamilies::kOnlyToFit);
+      if (option.turn.split.size() < 2) continue;
+      for (const api::Placement::Group& part : option.turn.split) {
+        const Headroom there =
+            headroom_with(part_of(group, VmNames(part.vms().begin(), part.vms().end())),
+                          *std::ranges::find(others, part.destination(), &api::Host::name));
+        if (there.cover() < option.headroom.cover()) option.headroom = there;
+        option.turn.tight |= part.tight();
+      }
+      return option;
+    }
+    return std::nullopt;
+  }
+
+  // The last group to be put with others is the first to leave, since that undoes the steps in
+  // order. It goes to a host that has no VMs, or failing that only lodgers.
+  std::optional<Turn> refill() {
+    if (lodgers_.empty()) return std::nullopt;
+    const Member& origin = *std::ranges::max_element(
+        lodgers_, {}, [](const Member& each) { return each.progress->started_unix_ms(); });
+    std::vector<Member> homes;
+    std::ranges::copy_if(spares_, std::back_inserter(homes), &Member::in_roll);
+    if (homes.empty() && !waits_for_surveys(occupied_)) {
+      std::ranges::copy_if(occupied_, std::back_inserter(homes), [&](const Member& each) {
+        return each.in_roll() && each.is(RollHost::DONE) && has_only_lodgers(each);
+      });
+    }
+    if (homes.empty()) return std::nullopt;
+    const VmNames own(origin.progress->lodgers().begin(), origin.progress->lodgers().end());
+    const auto room = [&](const Member& home) {
+      return std::pair(part_of(survey_of(home), own).guests_size(), free_bytes(*home.host));
+    };
+    return Turn{.host = std::ranges::max_element(homes, {}, room)->name(),
+                .lodgers_of = origin.name(),
                 .kind = Turn::Kind::kRefill};
   }
 
-  // A serviced host is better, and then one with fewer VMs, since those will move with the rest.
+  bool has_only_lodgers(const Member& member) const {
+    VmNames others = names_in(survey_of(member));
+    if (others.empty()) return false;
+    for (const Member& origin : lodgers_) {
+      for (const std::string& vm : origin.progress->lodgers()) others.erase(vm);
+    }
+    return others.empty();
+  }
+
+  // A tight fit is worst. Otherwise a serviced host is better, and then one with fewer VMs, since
+  // those will move with the rest.
   const Member* best_for(const Member& due, const std::vector<Member>& hosts,
                          bool forgiving) const {
     if (hosts.empty()) return nullptr;
-    const api::Census group = estimate_footprint(*due.host);
+    const api::Census group = group_of(due);
     const Member* best = nullptr;
-    std::tuple<bool, bool, uint32_t, Rating> best_rating;
+    std::tuple<bool, uint32_t, bool, uint32_t, Rating> best_rating;
     for (const Member& to : hosts) {
       const bool has_failed = due.has_failed_towards(to);
       if (to.host == due.host || (has_failed && !forgiving) ||
           need_bytes(group, *to.host) > free_bytes(*to.host) ||
+          !why_refused(group, *to.host).empty() ||
           (to.host->vms() > 0 && !rules_->why_barred(rules_->on(due.name()), to.name()).empty())) {
         continue;
       }
-      const std::tuple rating(has_failed, !to.is(RollHost::DONE), to.host->vms(),
-                              rate(group, *to.host, due.name()));
+      const Headroom left = headroom_with(group, *to.host);
+      const std::tuple rating(has_failed, left.is_tight() ? left.risk() : 0, !to.is(RollHost::DONE),
+                              to.host->vms(), rate(group, *to.host, due.name()));
       if (best == nullptr || rating < best_rating)
         std::tie(best, best_rating) = std::pair(&to, rating);
     }
@@ -130,33 +271,38 @@ class Site {
   }
 
   const RuleMap* rules_;
+  const Surveys* surveys_;  // Null if none can be had.
+  std::vector<std::string> to_survey_;
   std::vector<Member> due_;
   std::vector<Member> spares_;    // Ready, empty and serviced.
   std::vector<Member> occupied_;  // The other ready ones.
   std::vector<Member> lodgers_;   // Those whose VMs wait for a refill.
   uint32_t drains_ = 0;
-  bool idle_ = true;     // Nothing is going on that could yield a spare.
-  bool through_ = true;  // No host that answers has yet to have its turn.
+  bool has_special_hosts_ = false;  // Pending ones that need a survey, or have failed before.
+  bool idle_ = true;                // Nothing is going on that could yield a spare.
+  bool through_ = true;             // No host that answers has yet to have its turn.
 };
 
 std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules,
-                           int64_t now_ms) {
+                           int64_t now_ms, const Surveys* surveys) {
   static const RollHost kOutsider = [] {
     RollHost outsider;
     outsider.set_step(RollHost::DONE);
     return outsider;
   }();
   std::map<std::string_view, const RollHost*> members;
-  std::set<std::string_view> receiving;
+  std::set<std::string> receiving;
   for (const RollHost& member : roll.hosts()) {
     members[member.name()] = &member;
-    if (member.step() == RollHost::DRAINING) receiving.insert(member.destination());
+    if (member.step() != RollHost::DRAINING) continue;
+    for (const std::string& name : destinations_of(member)) receiving.insert(name);
   }
-  std::map<std::string_view, size_t> numbers;
+  const Neighbourhoods neighbourhoods(fleet | std::views::values);
+  std::map<Neighbourhoods::Key, size_t> numbers;
   std::vector<Site> sites;
   for (const auto& [name, host] : fleet) {
-    const auto [number, fresh] = numbers.try_emplace(site_of(host), sites.size());
-    if (fresh) sites.emplace_back(rules);
+    const auto [number, fresh] = numbers.try_emplace(neighbourhoods.of(host), sites.size());
+    if (fresh) sites.emplace_back(rules, surveys);
     const RollHost* const progress = members.try_emplace(name, &kOutsider).first->second;
     sites[number->second].add({&host, progress}, receiving.contains(name), now_ms);
   }
@@ -166,28 +312,32 @@ std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const Rule
 
 }  // namespace
 
-std::vector<Turn> next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules,
-                             int64_t now_ms) {
+Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms,
+                 const Surveys* surveys) {
   const api::RollOptions& limits = roll.options();
-  const int64_t slots =
-      std::min(limits.max_parallel() - std::ranges::count_if(roll.hosts(), is_moving),
-               most_unavailable(limits) - count_unavailable(roll));
-  std::vector<Turn> turns;
-  if (slots <= 0) return turns;
+  int64_t slots = std::min(limits.max_parallel() - std::ranges::count_if(roll.hosts(), is_moving),
+                           most_unavailable(limits) - count_unavailable(roll));
+  Turns next;
+  if (slots <= 0) return next;
+  slots = std::min(slots, kMostTurnsAtOnce);
 
   // The site with the most left to do goes first, or it would still be at it when the rest are
   // done.
-  std::vector<Site> sites = sites_of(roll, fleet, rules, now_ms);
-  while (std::ssize(turns) < slots && !sites.empty()) {
-    const auto site = std::ranges::max_element(sites, {}, &Site::hosts_due);
+  std::vector<Site> sites = sites_of(roll, fleet, rules, now_ms, surveys);
+  const auto comes_later = [](const Site* one, const Site* other) {
+    return std::pair(one->hosts_due(), other) < std::pair(other->hosts_due(), one);
+  };
+  std::priority_queue<Site*, std::vector<Site*>, decltype(comes_later)> queue;
+  for (Site& site : sites) queue.push(&site);
+  while (slots > 0 && !queue.empty()) {
+    Site* const site = queue.top();
+    queue.pop();
     const bool full = limits.max_per_site() > 0 && site->drains() >= limits.max_per_site();
-    if (std::optional<Turn> turn = full ? std::nullopt : site->take_turn()) {
-      turns.push_back(*std::move(turn));
-    } else {
-      sites.erase(site);
-    }
+    if (full || !site->take_turn(next)) continue;
+    --slots;
+    queue.push(site);
   }
-  return turns;
+  return next;
 }
 
 std::vector<Turn> upcoming_drains(api::Roll roll, const Fleet& fleet, const RuleMap& rules,
@@ -196,10 +346,28 @@ std::vector<Turn> upcoming_drains(api::Roll roll, const Fleet& fleet, const Rule
   const uint32_t parallel = limits.max_parallel();
   limits.set_max_unavailable(count_unavailable(roll) + parallel);
   limits.set_max_parallel(std::ranges::count_if(roll.hosts(), is_moving) + parallel);
-  std::vector<Turn> turns = next_turns(roll, fleet, rules, now_ms);
+  std::vector<Turn> turns = next_turns(roll, fleet, rules, now_ms).turns;
   std::erase_if(
       turns, [](const Turn& turn) { return turn.destination.empty() || !turn.lodgers_of.empty(); });
   return turns;
+}
+
+struct Chains::State {
+  Site site;
+};
+
+Chains::Chains(const api::Roll& roll, const Fleet& site, const RuleMap& rules,
+               const Surveys* surveys)
+    : state_(new State{std::move(sites_of(roll, site, rules, 0, surveys).front())}) {}
+
+Chains::~Chains() = default;
+
+bool Chains::waits_for_a_spare() const { return state_->site.waits_for_a_spare(); }
+
+std::optional<Turn> Chains::take_turn() { return state_->site.take_turn_in_a_chain(); }
+
+void Chains::note_done(const api::Host& host, const api::RollHost& progress) {
+  state_->site.add({&host, &progress}, /*receiving=*/false, 0);
 }
 
 }  // namespace caravan

@@ -28,7 +28,21 @@ class Schedule : public testing::Test {
 
   api::RollForecast play(uint32_t parallel = 1) {
     options_.set_max_parallel(parallel);
-    return forecast(must(make_roll("r1", options_, fleet_, 0)), fleet_, rules_, 1min);
+    const auto survey = [&](Fleet&, const std::vector<std::string>& names) {
+      Surveys asked;
+      for (const std::string& name : names) asked[name] = surveys_[name];
+      surveyed_ += names.size();
+      return asked;
+    };
+    return forecast(must(make_roll("r1", options_, fleet_, 0)), fleet_, rules_, 1min, survey);
+  }
+
+  // With so many families of two, each of 100 frames, and a template of 20.
+  void add_surveyed(const std::string& name, int families, const std::string& site = "oslo") {
+    fleet_[name] = host_with(name, 0, site);
+    surveys_[name] = {};
+    for (int i = 0; i < families; ++i)
+      arrive(fleet_[name], surveys_[name], family_of(fmt::format("{}-{}", name, i), 2, 45, 10, 20));
   }
 
   // Such as "h0>h1", and "h0>>h1" for a refill.
@@ -46,7 +60,64 @@ class Schedule : public testing::Test {
   api::RollOptions options_;
   Fleet fleet_;
   RuleMap rules_;
+  Surveys surveys_;
+  size_t surveyed_ = 0;
 };
+
+// With a look at every host for each turn, this would outlast its timeout.
+TEST_F(Schedule, ForecastsASiteOfThirtyThousandHosts) {
+  std::vector<uint32_t> vms(30'000, 15);
+  std::fill_n(vms.begin(), 20, 0);
+  set_hosts(vms);
+  const api::RollForecast plan = play(20);
+  EXPECT_EQ(plan.hosts_serviced(), vms.size());
+  EXPECT_EQ(moves_of(plan).size(), vms.size() - 20);
+  EXPECT_EQ(plan.vms_moved_again(), 0);
+}
+
+TEST_F(Schedule, BeginsOnlySoManyHostsInOneStep) {
+  set_hosts(std::vector<uint32_t>(3000, 0));
+  options_.set_max_parallel(3000);
+  const api::Roll roll = must(make_roll("r1", options_, fleet_, 0));
+  EXPECT_EQ(next_turns(roll, fleet_, rules_, 0).turns.size(), kMostTurnsAtOnce);
+}
+
+TEST_F(Schedule, DoublesUpWhereThereIsRoomToGrow) {
+  fleet_ = {{"h0", growing_host("h0", 200, 500)},
+            {"h1", growing_host("h1", 300, 1900)},
+            {"h2", growing_host("h2", 400, 400)}};
+  EXPECT_EQ(moves_of(play()).front(), "h0>h2");
+}
+
+TEST_F(Schedule, PassesOverASpareThatTheVmsWouldOutgrowUnlessItIsTheOnlyWay) {
+  fleet_ = {{"h0", growing_host("h0", 300, 900)},
+            {"h1", growing_host("h1", 300, 900)},
+            {"small", host_with("small", 0)}};
+  fleet_["small"].set_memory_cap_bytes(310 * kPageBytes);
+  EXPECT_THAT(moves_of(play()), testing::Not(testing::Contains(testing::EndsWith("small"))));
+
+  fleet_.erase("h1");
+  const api::RollForecast plan = play();
+  EXPECT_THAT(moves_of(plan), testing::ElementsAre("h0>small"));
+  EXPECT_TRUE(plan.waves(1).moves(0).tight());
+}
+
+TEST_F(Schedule, HostsThatAreAllAsTightStillDrainSideBySide) {
+  for (const char* name : {"h0", "h1"}) fleet_[name] = growing_host(name, 900, 5000);
+  for (const char* name : {"h2", "h3"}) fleet_[name] = host_with(name, 0);
+  const api::RollForecast plan = play(2);
+  ASSERT_EQ(plan.waves_size(), 2);
+  EXPECT_EQ(plan.waves(1).moves_size(), 2);
+}
+
+TEST_F(Schedule, HostsWithoutASiteAreNeighboursOnlyIfNoHostHasOne) {
+  set_hosts({3, 0});
+  for (auto& [name, host] : fleet_) host.clear_labels();
+  EXPECT_THAT(moves_of(play()), testing::ElementsAre("h0>h1"));
+  fleet_["far"] = host_with("far", 0);
+  EXPECT_THAT(moves_of(play()), testing::IsEmpty());
+  EXPECT_THAT(play().stranded(), testing::ElementsAre("h0"));
+}
 
 TEST_F(Schedule, WithASpareEachVmMovesOnceAndWithoutOneOnlyTwoGroupsMoveAgain) {
   std::mt19937 random(1);
@@ -75,6 +146,68 @@ TEST_F(Schedule, MakesASpareAndGivesItBack) {
   EXPECT_THAT(moves_of(play(3)), ElementsAre("h1>h2", "h2>h1", "h0>h2", "h1>>h0"));
 }
 
+TEST_F(Schedule, SplitsAHostThatFitsOnNoOtherAndGathersItsVmsInTheEnd) {
+  for (const char* name : {"h0", "h1", "h2"}) add_surveyed(name, 6);
+  const api::RollForecast plan = play();
+  EXPECT_THAT(moves_of(plan), ElementsAre("h2>h0", "h2>h1", "h0>h2", "h1>h0", "h0>>h1", "h2>>h1"));
+  EXPECT_THAT(plan.waves(0).moves(0).vms(),
+              ElementsAre("h2-0-0", "h2-0-1", "h2-1-0", "h2-1-1", "h2-2-0", "h2-2-1"));
+  EXPECT_EQ(plan.vms_moved_again(), 12);
+  EXPECT_EQ(plan.most_vms_after(), 12);
+}
+
+TEST_F(Schedule, SplitsAnotherHostIfTheEmptiestCannotBeSplit) {
+  for (const char* name : {"h0", "h1"}) add_surveyed(name, 6);
+  add_surveyed("h2", 0);
+  arrive(fleet_["h2"], surveys_["h2"], family_of("large", 1, 550));
+  EXPECT_EQ(play().hosts_serviced(), 3);
+  EXPECT_THAT(play().not_refilled(), IsEmpty());
+}
+
+TEST_F(Schedule, ASiteThatCanDoWithoutAnyOneHostIsServicedAndEndsAsItBegan) {
+  std::mt19937 random(1);
+  int splits = 0;
+  for (int trial = 0; trial < 200; ++trial) {
+    std::vector<int> families(3 + random() % 6);
+    for (int& count : families) count = 4 + random() % 5;
+    if (std::reduce(families.begin(), families.end()) > 9 * (std::ssize(families) - 1)) continue;
+    fleet_.clear();
+    for (size_t i = 0; i < families.size(); ++i) add_surveyed(fmt::format("h{}", i), families[i]);
+
+    const api::RollForecast plan = play(1 + random() % 3);
+    SCOPED_TRACE(testing::PrintToString(families));
+    ASSERT_EQ(plan.hosts_serviced(), families.size());
+    ASSERT_THAT(plan.not_refilled(), IsEmpty());
+    ASSERT_EQ(plan.most_vms_after(), plan.most_vms_before());
+    splits += plan.waves(0).moves(0).vms().empty() ? 0 : 1;
+  }
+  EXPECT_GT(splits, 50);
+}
+
+TEST_F(Schedule, ForecastsManySitesAndSurveysOnlyThoseWithoutASpare) {
+  constexpr int kSites = 100;
+  for (int site = 0; site < kSites; ++site) {
+    for (int i = 0; i < 4; ++i)
+      add_surveyed(fmt::format("s{}-{}", site, i), site % 2 + i == 0 ? 0 : 6, std::to_string(site));
+  }
+  EXPECT_EQ(play(kSites * 2 / 5).hosts_serviced(), kSites * 4);
+  EXPECT_EQ(surveyed_, kSites * 2);
+}
+
+TEST_F(Schedule, PassesOverASpareThatCannotRunARealGuest) {
+  add_surveyed("h0", 2);
+  fleet_["h0"].set_vms_real(1);
+  for (const char* name : {"h1", "h2"}) add_surveyed(name, 0);
+  auto& refusals = *surveys_["h0"].mutable_guests(0)->mutable_refused_by();
+  for (const auto& [unable, move] : {std::pair("h1", "h0>h2"), std::pair("h2", "h0>h1")}) {
+    refusals.clear();
+    refusals[unable] = "it has no bridge";
+    EXPECT_THAT(moves_of(play()), ElementsAre(move));
+  }
+  refusals["h1"] = "it has no QEMU";
+  EXPECT_THAT(play().stranded(), ElementsAre("h0"));
+}
+
 TEST_F(Schedule, MakesItsSpareOnAHostThatNeedsNoService) {
   set_hosts({4, 4, 5});
   for (const char* name : {"h0", "h1"})
@@ -99,6 +232,18 @@ TEST_F(Schedule, DoesNotDoubleUpVmsThatAreToBeApart) {
   EXPECT_THAT(play().stranded(), ElementsAre("h0", "h1", "h2"));
 }
 
+TEST_F(Schedule, NeitherServicesNorFillsAHostOfAnotherRelease) {
+  set_hosts({4, 0, 0});
+  fleet_["h1"].set_version("0.1.0");
+  EXPECT_THAT(play().stranded(), ElementsAre("h1"));
+  EXPECT_EQ(play().spares(), 1);
+
+  fleet_.erase("h2");
+  (*fleet_["h0"].mutable_labels())["os"] = (*options_.mutable_selector())["os"] = "old";
+  EXPECT_THAT(moves_of(play()), IsEmpty());
+  EXPECT_TRUE(is_futile(play()));
+}
+
 TEST_F(Schedule, SkipsAHostWhereAVmMustStay) {
   set_hosts({4, 4, 0});
   rules_.add("h0", {{"licence", "dongle", api::Rule::STAY}});
@@ -111,6 +256,23 @@ TEST_F(Schedule, AllowsForTheHoursInWhichItsWindowIsClosed) {
   set_hosts({0, 0, 0});
   options_.set_window("01:00-01:02");
   EXPECT_NEAR(play().seconds(), to_seconds(25h + 1min), 1);
+}
+
+TEST_F(Schedule, ForecastsWavesSparesAndTime) {
+  constexpr uint64_t kFull = 700;
+  set_hosts({14, 14, 14, 14, 14, 14, 0, 0});
+  fleet_["b0"] = host_with("b0", kFull, "lima");
+  options_.set_max_parallel(2);
+  options_.set_max_unavailable(10);
+  // A drain takes 10 s, of a link that is 90% useful.
+  options_.mutable_migration()->set_bandwidth_bits_per_s(kFull * kPageBytes * 8 / 9);
+  const api::RollForecast expected =
+      forecast(must(make_roll("r1", options_, fleet_, 0)), fleet_, rules_, 5s);
+  EXPECT_THAT(expected.waves(), testing::SizeIs(4));
+  EXPECT_NEAR(expected.seconds(), 5 + 3 * (10 + 5), 0.1);
+  EXPECT_THAT(expected.stranded(), ElementsAre("b0"));
+  EXPECT_EQ(expected.spares(), 2);
+  EXPECT_EQ(expected.spares_needed(), 3);
 }
 
 }  // namespace

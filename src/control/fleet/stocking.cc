@@ -90,7 +90,8 @@ Status Stocking::stock(const std::stop_token& stop) const {
     if (drain_due_ && std::ranges::count(worth_a_wait, name) == 0) continue;
     log_.say(order_.spare, fmt::format("fetching template {} for {}", name, order_.source));
     request.set_name(name);
-    RETURN_IF_ERROR(spare.fetch_template(request, stop).status());
+    RETURN_IF_ERROR(
+        spare.fetch_template(request, order_.catalogue.at(name).pages(), stop).status());
   }
   return ok();
 }

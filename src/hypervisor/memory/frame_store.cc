@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 
 #include "base/check.h"
 #include "base/prefault.h"
@@ -25,17 +24,11 @@ Status mark_in_use(int file) {
   return ::fcntl(file, F_OFD_SETLK, &whole) == 0 ? ok() : os_error("cannot lock the arena");
 }
 
-// Guests that an earlier version started may hold no lock. But the kernel grants a lease only on a
-// file that nobody else has open, where it grants leases at all.
 bool used_by_others(int file) {
   struct flock whole {
     .l_type = F_WRLCK, .l_whence = SEEK_SET
   };
-  if (::fcntl(file, F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK) return true;
-  ::fcntl(file, F_SETSIG, SIGURG);  // The usual signal of a broken lease would end this process.
-  if (::fcntl(file, F_SETLEASE, F_WRLCK) != 0) return errno == EAGAIN;
-  ::fcntl(file, F_SETLEASE, F_UNLCK);
-  return false;
+  return ::fcntl(file, F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK;
 }
 
 Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem::path>& path) {
@@ -67,7 +60,7 @@ Result<std::unique_ptr<FrameStore>> FrameStore::create(
 }
 
 Result<std::unique_ptr<FrameStore>> FrameStore::adopt(Arena arena) {
-  if (arena.ledger_file().size() != ledger_bytes(arena.capacity())) {
+  if (arena.ledger_file().size() < ledger_bytes(arena.capacity())) {
     return invalid("the arena's ledger was laid out by an incompatible version of Caravan");
   }
   RETURN_IF_ERROR(mark_in_use(arena.frames_file().fd()));
@@ -83,14 +76,15 @@ Result<std::unique_ptr<FrameStore>> FrameStore::adopt(Arena arena) {
 
 FrameStore::FrameStore(Arena arena)
     : arena_(std::move(arena)),
-      templates_(arena_.ledger_file().at(Arena::flags_bytes(capacity())), capacity()),
+      templates_(arena_),
       free_list_(arena_),
       records_(capacity() + 1UL) {}
 
 void FrameStore::recover(FrameId frame, bool audited) {
   if (frame == kZeroFrame) return;
   if (audited) templates_.accept_claim(frame);
-  if (records_[frame].references++ > 0) return;
+  records_[frame].references += 1;
+  if (references(frame) > 1) return;
   free_list_.remove(frame);
   used_ += 1;
   peak_.set(used_);
@@ -101,10 +95,15 @@ void FrameStore::finish_recovery() {
   templates_.erase_if([this](FrameId frame) REQUIRES(frames_lock) { return !in_use(frame); });
 }
 
+void FrameStore::lower_cap(uint32_t frames) {
+  const FramesLocked locked(*this);
+  cap_ = std::clamp(frames, used_ + reserved_, cap());
+}
+
 uint32_t FrameStore::room() const {
   const FramesLocked locked(*this);
   const uint32_t obtainable = free_list_.obtainable();
-  return obtainable - std::min(obtainable, reserved());
+  return std::min(available(), obtainable - std::min(obtainable, reserved()));
 }
 
 bool FrameStore::short_of_disk() const {
@@ -112,15 +111,17 @@ bool FrameStore::short_of_disk() const {
   return free_list_.obtainable() < free_list_.size();
 }
 
-void FrameStore::retain(FrameId frame) {
-  if (frame == kZeroFrame) return;
-  CHECK(in_use(frame));
-  ++records_[frame].references;
-}
-
 void FrameStore::release(FrameId frame) {
   if (frame == kZeroFrame) return;
-  CHECK(records_[frame].references-- > 0);
+  Record& record = records_[frame];
+  const uint32_t before = record.references;
+  CHECK(before > 0);
+  record.references.set(before - 1);
+  if (before == 1) free_if_unused(frame);
+}
+
+void FrameStore::unpin(FrameId frame) {
+  --records_[frame].pins;
   free_if_unused(frame);
 }
 
@@ -145,7 +146,7 @@ void FrameStore::note_peak() {
 }
 
 void FrameStore::end_life(FrameId frame) {
-  ++records_[frame].generation;
+  records_[frame].generation += 1;
   templates_.erase(frame);
 }
 
@@ -173,9 +174,9 @@ void Reservation::shrink_to(uint64_t frames) {
   frames_.set(static_cast<uint32_t>(frames));
 }
 
-std::optional<FrameId> Reservation::allocate(Fill fill) {
+std::optional<FrameId> Reservation::allocate(Fill fill, FreeList::Extent* extent) {
   if (frames_ == 0 && store_.available() == 0) return std::nullopt;
-  const std::optional<FreeList::Frame> taken = store_.free_list_.take();
+  const std::optional<FreeList::Frame> taken = store_.free_list_.take(extent);
   if (!taken) return std::nullopt;
   if (frames_ > 0) {
     frames_ -= 1;
@@ -186,11 +187,24 @@ std::optional<FrameId> Reservation::allocate(Fill fill) {
   allocated_ += 1;
 
   const FreeList::Frame frame = *taken;
-  store_.records_[frame.id].references = 1;
+  store_.records_[frame.id].references.set(1);
   store_.arena_.set_absent(frame.id, false);
   if (fill == Fill::kZeros && !frame.zeroed)
     std::ranges::fill(store_.arena_.write(frame.id), std::byte{0});
   return frame.id;
+}
+
+std::optional<FrameId> Reservation::allocate_pinned(std::optional<FrameId> wanted) {
+  const bool is_free =
+      wanted && raw(*wanted) <= store_.capacity() && store_.free_list_.contains(*wanted);
+  FreeList::Extent just_that =
+      is_free ? FreeList::Extent{raw(*wanted), raw(*wanted) + 1} : FreeList::Extent{};
+  const std::optional<FrameId> frame = allocate(Fill::kAnything, is_free ? &just_that : nullptr);
+  if (frame) {
+    ++store_.records_[*frame].pins;
+    store_.release(*frame);
+  }
+  return frame;
 }
 
 void Pins::add(FrameId frame) {
@@ -205,12 +219,9 @@ void Pins::add(std::span<const FrameId> frames) {
   for (const FrameId frame : frames) add(frame);
 }
 
-std::optional<FrameId> Pins::add_new(Reservation& reservation) {
-  const std::optional<FrameId> frame = reservation.allocate();
-  if (frame) {
-    add(*frame);
-    store_.release(*frame);
-  }
+std::optional<FrameId> Pins::add_new(Reservation& reservation, std::optional<FrameId> wanted) {
+  const std::optional<FrameId> frame = reservation.allocate_pinned(wanted);
+  if (frame) frames_.push_back(*frame);
   return frame;
 }
 
@@ -221,9 +232,7 @@ void Pins::drop(size_t most) {
     for (uint32_t done = 0; done < kEntriesPerHold && frames_.size() > kept; ++done) {
       const FrameId frame = frames_.back();
       frames_.pop_back();
-      if (frame == kZeroFrame) continue;
-      --store_.records_[frame].pins;
-      store_.free_if_unused(frame);
+      if (frame != kZeroFrame) store_.unpin(frame);
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -32,9 +33,10 @@ struct FrameIdentity {
 // template's hold, so references can be recounted. A *pin* belongs to work in progress: it keeps
 // the frame from being freed or taken over while no lock is held.
 //
-// Invariant: used() + reserved() <= capacity(). Frames are had only through a Reservation.
+// Invariant: used() + reserved() <= cap() <= capacity(). Frames are had only through a Reservation.
 //
-// Thread-safe, by a FramesLocked. The totals may be read without it, each as of some moment.
+// Thread-safe, by a FramesLocked. The totals, and a frame's references and identity, may be read
+// without it, each as of some moment.
 class FrameStore : public FramesMutex {
  public:
   // In memory, or else in `file`.
@@ -56,20 +58,26 @@ class FrameStore : public FramesMutex {
   }
   FreeList& free_list() REQUIRES(frames_lock) { return free_list_; }
 
-  uint32_t capacity() const { return arena_.capacity(); }
+  uint32_t capacity() const { return arena_.capacity(); }  // The highest frame.
+  uint32_t cap() const { return cap_; }
+  // It goes no lower than what is taken.
+  void lower_cap(uint32_t frames) EXCLUDES(frames_lock);
   uint32_t used() const { return used_; }
   uint32_t reserved() const { return reserved_; }
-  uint32_t available() const { return capacity() - std::min(capacity(), used_ + reserved_); }
+  uint32_t available() const { return cap() - std::min(cap(), used_ + reserved_); }
   // What is available, or less if the arena is in a file whose file system could not hold that.
   uint32_t room() const EXCLUDES(frames_lock);
   bool short_of_disk() const EXCLUDES(frames_lock);
   uint32_t peak() const { return peak_; }
 
-  void retain(FrameId frame) REQUIRES(frames_lock);
-  void release(FrameId frame) REQUIRES(frames_lock);
-  uint32_t references(FrameId frame) const REQUIRES(frames_lock) {
-    return records_[frame].references;
+  void retain(FrameId frame) REQUIRES(frames_lock) {
+    if (frame == kZeroFrame) return;
+    CHECK(in_use(frame));
+    records_[frame].references += 1;
   }
+  void release(FrameId frame) REQUIRES(frames_lock);
+  void unpin(FrameId frame) REQUIRES(frames_lock);  // After Reservation::allocate_pinned.
+  uint32_t references(FrameId frame) const { return records_[frame].references; }
   bool pinned(FrameId frame) const REQUIRES(frames_lock) { return records_[frame].pins != 0; }
   bool in_use(FrameId frame) const REQUIRES(frames_lock) {
     return references(frame) > 0 || pinned(frame);
@@ -82,10 +90,8 @@ class FrameStore : public FramesMutex {
     arena_.prefetch_flag(frame);
   }
 
-  FrameIdentity identity(FrameId frame) const REQUIRES(frames_lock) {
-    return {frame, records_[frame].generation};
-  }
-  bool current(FrameIdentity identity) const REQUIRES(frames_lock) {
+  FrameIdentity identity(FrameId frame) const { return {frame, records_[frame].generation}; }
+  bool current(FrameIdentity identity) const {
     return records_[identity.frame].generation == identity.generation;
   }
 
@@ -100,9 +106,9 @@ class FrameStore : public FramesMutex {
   friend class Reservation;
 
   struct Record {
-    uint32_t references;
-    uint32_t pins;
-    uint32_t generation;
+    FramesCount<uint32_t> references;
+    uint32_t pins GUARDED_BY(frames_lock) = 0;
+    FramesCount<uint32_t> generation;
   };
 
   explicit FrameStore(Arena arena);
@@ -113,8 +119,9 @@ class FrameStore : public FramesMutex {
   Arena arena_;
   TemplateIndex templates_;
   FreeList free_list_ GUARDED_BY(frames_lock);
-  SparseArray<FrameId, Record> records_ GUARDED_BY(frames_lock);
+  SparseArray<FrameId, Record> records_;
   const std::span<Record> record_slots_ = records_.slots();  // For prefetching and prefaulting.
+  std::atomic<uint32_t> cap_ = capacity();
   FramesCount<uint32_t> used_;
   FramesCount<uint32_t> reserved_;
   FramesCount<uint32_t> peak_;
@@ -144,7 +151,10 @@ class Reservation {
   // A frame with one reference, for the caller to put in a table. It comes out of the reservation
   // if any is left, or else out of what nobody has reserved. Even a reserved frame is not to be
   // had if the arena is in a file, and its file system is full.
-  std::optional<FrameId> allocate(Fill fill = Fill::kAnything) REQUIRES(frames_lock);
+  std::optional<FrameId> allocate(Fill fill = Fill::kAnything, FreeList::Extent* extent = nullptr)
+      REQUIRES(frames_lock);
+  // A frame with only a pin. It is the one that is `wanted`, if that is free.
+  std::optional<FrameId> allocate_pinned(std::optional<FrameId> wanted) REQUIRES(frames_lock);
 
  private:
   FrameStore& store_;
@@ -164,8 +174,10 @@ class Pins {
   void add(FrameId frame) REQUIRES(frames_lock);
   // Several times faster than one by one.
   void add(std::span<const FrameId> frames) REQUIRES(frames_lock);
-  // Allocates a frame that has only this pin, until somebody retains it.
-  std::optional<FrameId> add_new(Reservation& reservation) REQUIRES(frames_lock);
+  // Allocates a frame that has only this pin, until somebody retains it. It is the one that is
+  // `wanted`, if that is free.
+  std::optional<FrameId> add_new(Reservation& reservation, std::optional<FrameId> wanted = {})
+      REQUIRES(frames_lock);
   void drop(size_t most) EXCLUDES(frames_lock);  // The newest first.
 
   size_t size() const { return frames_.size(); }

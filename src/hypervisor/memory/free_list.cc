@@ -13,8 +13,13 @@ FreeList::FreeList(const Arena& arena)
     : arena_(arena),
       warm_(arena.capacity() + 1),
       cold_(Bitmap::full(arena.capacity() + 1)),
-      whole_blocks_(Bitmap::full(arena.capacity() / kBlockFrames + 1)) {
+      whole_blocks_(Bitmap::full(arena.capacity() / kBlockFrames + 1)),
+      gapped_blocks_(whole_blocks_.size()) {
   cold_.erase(raw(kZeroFrame));
+  for (uint32_t block = 0; block < whole_blocks_.size(); ++block) {
+    const Extent frames = frames_of(block);
+    free_frames_.push_back(frames.end - frames.next);
+  }
   if (DiskSpace::needed_by(arena)) disk_.emplace(arena);
 }
 
@@ -24,44 +29,94 @@ uint32_t FreeList::obtainable() const {
   return std::min<uint64_t>(size(), std::max(disk_->most_frames(), in_use) - in_use);
 }
 
-std::optional<FreeList::Frame> FreeList::take() {
-  const bool cold = warm_.empty();
-  uint32_t& cursor = cold ? cold_cursor_ : warm_cursor_;
-  const std::optional<uint32_t> frame = cold ? take_cold() : warm_.take(cursor);
-  CHECK(frame.has_value());
-  if (disk_ && !disk_->allocate(*frame / kBlockFrames)) {
-    give_back_to_disk(*frame, *frame + 1);  // The block may have got part of its space.
-    return std::nullopt;
-  }
-  cursor = *frame;
+std::optional<FreeList::Frame> FreeList::take(Extent* own) {
+  CHECK(size() > 0);
+  std::optional<uint32_t> frame = own == nullptr ? next_warm() : std::nullopt;
+  // On a disk, a gap has its space already.
+  if (!frame) frame = own == nullptr ? next_in(common_, disk_.has_value()) : next_in(*own, false);
+  if (!frame) return std::nullopt;
+  // Its neighbours would be next, and one call does for them all.
+  if (unmap_before_reuse_ && warm_.erase(*frame)) give_back(*frame, take_warm_after(*frame));
+  const bool zeroed = cold_.contains(*frame) && !disk_;
+  remove(FrameId{*frame});
   least_warm_ = std::min(least_warm_, warm_.count());
-  return Frame{FrameId{*frame}, cold && !disk_};
+  return Frame{FrameId{*frame}, zeroed};
 }
 
-std::optional<uint32_t> FreeList::take_cold() {
-  while (!disk_) {
-    if (const auto next = cold_.next(block_cursor_); next && *next < block_end_) {
-      block_cursor_ = *next + 1;
-      return cold_.take(*next);
-    }
-    const std::optional<uint32_t> block = whole_blocks_.take(0);
-    if (!block) break;
-    if (!all_cold(*block)) continue;
-    block_cursor_ = *block * kBlockFrames;
-    block_end_ = block_cursor_ + kBlockFrames;
+std::optional<uint32_t> FreeList::next_warm() {
+  std::optional<uint32_t> frame = warm_.next(warm_cursor_);
+  if (!frame) frame = warm_.next(0);
+  if (!frame || !back(*frame / kBlockFrames)) return std::nullopt;
+  return warm_cursor_ = *frame;
+}
+
+std::optional<uint32_t> FreeList::next_in(Extent& extent, bool gaps_first) {
+  while (true) {
+    while (extent.next < extent.end && !contains(FrameId{extent.next})) ++extent.next;
+    if (extent.next < extent.end && back(extent.next / kBlockFrames)) return extent.next++;
+    const std::optional<uint32_t> block = choose_block(gaps_first);
+    if (!block) return std::nullopt;
+    extent = frames_of(*block);
   }
-  return cold_.take(cold_cursor_);
+}
+
+// Blocks with gaps go round, so that takers who come one after another get different ones.
+std::optional<uint32_t> FreeList::choose_block(bool gaps_first) {
+  const std::optional<uint32_t> whole = whole_blocks_.next(0);
+  std::optional<uint32_t> gapped = gapped_blocks_.next(gap_cursor_);
+  if (!gapped) gapped = gapped_blocks_.next(0);
+  if (whole && !(gaps_first && gapped) && back(*whole)) return whole;
+  if (!gapped) return std::nullopt;
+  gap_cursor_ = *gapped + 1;
+  return back(*gapped) ? gapped : std::nullopt;
+}
+
+// The first block has the zero frame in it.
+std::optional<FrameId> FreeList::next_whole_block(FrameId from) const {
+  const auto block =
+      whole_blocks_.next(std::max(1U, (raw(from) + kBlockFrames - 1) / kBlockFrames));
+  return block ? std::optional(FrameId{*block * kBlockFrames}) : std::nullopt;
+}
+
+// Sees that a block has its space on the disk, if there is one.
+bool FreeList::back(uint32_t block) {
+  if (!disk_ || disk_->allocate(block)) return true;
+  if (whole_blocks_.contains(block)) {  // It may have got part of its space.
+    const Extent frames = frames_of(block);
+    for (uint32_t frame = frames.next; frame < frames.end; ++frame) warm_.erase(frame);
+    give_back_to_disk(frames.next, frames.end);
+  }
+  return false;
+}
+
+FreeList::Extent FreeList::frames_of(uint32_t block) const {
+  return {std::max(block * kBlockFrames, 1U), std::min((block + 1) * kBlockFrames, cold_.size())};
+}
+
+void FreeList::count(uint32_t block, int change) {
+  const uint32_t free = free_frames_[block] += change;
+  const Extent frames = frames_of(block);
+  const bool whole = free == frames.end - frames.next;
+  whole ? whole_blocks_.insert(block) : whole_blocks_.erase(block);
+  !whole&& free > 0 ? gapped_blocks_.insert(block) : gapped_blocks_.erase(block);
 }
 
 bool FreeList::all_cold(uint32_t block) const {
-  const uint32_t end = std::min((block + 1) * kBlockFrames, cold_.size());
-  for (uint32_t frame = std::max(block * kBlockFrames, 1U); frame < end; ++frame) {
+  const Extent frames = frames_of(block);
+  for (uint32_t frame = frames.next; frame < frames.end; ++frame) {
     if (!cold_.contains(frame)) return false;
   }
   return true;
 }
 
-void FreeList::remove(FrameId frame) { CHECK(warm_.erase(raw(frame)) || cold_.erase(raw(frame))); }
+void FreeList::put(FrameId frame) {
+  if (warm_.insert(raw(frame))) count(raw(frame) / kBlockFrames, 1);
+}
+
+void FreeList::remove(FrameId frame) {
+  CHECK(warm_.erase(raw(frame)) || cold_.erase(raw(frame)));
+  count(raw(frame) / kBlockFrames, -1);
+}
 
 void FreeList::assume_all_warm() {
   CHECK(warm_.empty());
@@ -87,9 +142,7 @@ bool FreeList::trim_some() {
   for (uint32_t spent = 0; surplus_ > 0 && spent < kSliceFrames;) {
     const std::optional<uint32_t> first = warm_.take(trim_cursor_);
     if (!first) break;
-    uint32_t end = *first + 1;
-    while (end % kBlockFrames != 0 && end < warm_.size() && warm_.erase(end)) ++end;
-
+    const uint32_t end = take_warm_after(*first);
     const uint32_t run = end - *first;
     disk_ ? give_back_to_disk(*first, end) : give_back(*first, end);
     trim_cursor_ = end;
@@ -98,6 +151,12 @@ bool FreeList::trim_some() {
   }
   least_warm_ = std::min(least_warm_, warm_.count());
   return surplus_ > 0 && !warm_.empty();
+}
+
+uint32_t FreeList::take_warm_after(uint32_t frame) {
+  uint32_t end = frame + 1;
+  while (end % kBlockFrames != 0 && end < warm_.size() && warm_.erase(end)) ++end;
+  return end;
 }
 
 void FreeList::give_back(uint32_t first, uint32_t end) {
@@ -109,14 +168,11 @@ void FreeList::give_back(uint32_t first, uint32_t end) {
   const off_t data = ::lseek(file, from, SEEK_DATA);
   const bool kept = data >= 0 && data < to;
   for (uint32_t frame = first; frame < end; ++frame) (kept ? warm_ : cold_).insert(frame);
-  cold_cursor_ = std::min(cold_cursor_, first);
-  if (all_cold(first / kBlockFrames)) whole_blocks_.insert(first / kBlockFrames);
 }
 
 // They keep their bytes until their whole block is cold.
 void FreeList::give_back_to_disk(uint32_t first, uint32_t end) {
   for (uint32_t frame = first; frame < end; ++frame) cold_.insert(frame);
-  cold_cursor_ = std::min(cold_cursor_, first);
   if (all_cold(first / kBlockFrames)) disk_->release(first / kBlockFrames);
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/bitmap.h"
 #include "base/ids.h"
@@ -13,15 +14,24 @@ namespace caravan {
 // The frames of an arena that are not in use, and the return of their memory to the system.
 //
 // A free frame is *warm* while it still has memory behind it, and *cold* once that has been given
-// back. Warm frames go out first: they are cheaper to write, and it means that the arena grows
-// only when every frame that it has is in use. Of the cold ones, whole blocks go out first: memory
-// goes back a run at a time, so a group that filled the gaps between others would give it back
-// slowly.
+// back. A *block* is the frames that one page table of the kernel's maps, or one huge page.
+//
+// Frames that are taken in bulk come in runs anyway. For those, warm frames go out first, since
+// they are cheaper to write, and then whole blocks, since memory goes back a run at a time. Frames
+// that guests take one by one would be interleaved, and each guest's process would need a page
+// table for every block. So each guest takes those from an Extent of its own.
 class FreeList {
  public:
   struct Frame {
     FrameId id;
     bool zeroed;  // A warm frame still holds what its last user left there.
+  };
+
+  // What is left of the block that one taker is using up. It reserves nothing: others come to the
+  // block only for its warm frames, or when no whole block is free.
+  struct Extent {
+    uint32_t next = 0;
+    uint32_t end = 0;
   };
 
   static constexpr uint32_t kBlockFrames = kHugePageBytes / kPageBytes;
@@ -38,9 +48,14 @@ class FreeList {
   uint32_t obtainable() const;
 
   // It must not be empty. Fails only if that disk is full.
-  std::optional<Frame> take();
-  void put(FrameId frame) { warm_.insert(raw(frame)); }
+  std::optional<Frame> take(Extent* own = nullptr);
+  void put(FrameId frame);
   void remove(FrameId frame);
+  // The first frame of a block that is wholly free, from this frame on.
+  std::optional<FrameId> next_whole_block(FrameId from) const;
+  // From now on a warm frame is hollowed out as it is taken, which unmaps it from every process.
+  // That is for hosts where one may keep a mapping of a frame that is no longer its own.
+  void unmap_before_reuse() { unmap_before_reuse_ = true; }
   // Of an arena that has been used before, nothing is known to be zero.
   void assume_all_warm();
   // The same of the frames from `first` up to `end`.
@@ -52,8 +67,14 @@ class FreeList {
   bool trim_some();
 
  private:
-  std::optional<uint32_t> take_cold();
+  std::optional<uint32_t> next_warm();
+  std::optional<uint32_t> next_in(Extent& extent, bool gaps_first);
+  std::optional<uint32_t> choose_block(bool gaps_first);
+  bool back(uint32_t block);
+  Extent frames_of(uint32_t block) const;
+  void count(uint32_t block, int change);
   bool all_cold(uint32_t block) const;
+  uint32_t take_warm_after(uint32_t frame);  // Gives the end of that run.
   void give_back(uint32_t first, uint32_t end);
   void give_back_to_disk(uint32_t first, uint32_t end);
 
@@ -61,16 +82,18 @@ class FreeList {
   std::optional<DiskSpace> disk_;
   Bitmap warm_;
   Bitmap cold_;
-  Bitmap whole_blocks_;        // Those that were all cold when last seen. A disk does not use it.
-  uint32_t block_cursor_ = 0;  // What is left of the one that is being given out.
-  uint32_t block_end_ = 0;
+  std::vector<uint16_t> free_frames_;  // By block.
+  Bitmap whole_blocks_;                // All of their frames are free.
+  Bitmap gapped_blocks_;               // Some are.
+  Extent common_;                      // For those who have none of their own.
   // Searches go on from where they stopped, so that neighbours in time are neighbours in
   // memory, and a guest's frames can be given back in long runs.
   uint32_t warm_cursor_ = 0;
-  uint32_t cold_cursor_ = 0;
+  uint32_t gap_cursor_ = 0;
   uint32_t trim_cursor_ = 0;
   uint32_t least_warm_ = 0;
   uint32_t surplus_ = 0;
+  bool unmap_before_reuse_ = false;
 };
 
 }  // namespace caravan

@@ -1,30 +1,61 @@
 #include "hypervisor/memory/template_index.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <atomic>
 #include <utility>
+
+#include "base/check.h"
 
 namespace caravan {
 namespace {
 
-constexpr TemplateSlot kNoSlot{0};
+// The ledger has the labels of this many slots, then the marks, and then any further labels.
+constexpr uint32_t kFirstLabels = 1025;
+
+bool is_spent(const TemplateIndex::Entry& entry) REQUIRES(frames_lock) {
+  return entry.present + entry.claims == 0 && !entry.held;
+}
 
 }  // namespace
 
 size_t TemplateIndex::ledger_bytes(uint32_t capacity) {
-  return (kMaxTemplates + 1) * sizeof(Label) + (capacity + 1UL) * sizeof(Mark);
+  return kFirstLabels * sizeof(Label) + (capacity + 1UL) * sizeof(Mark);
 }
 
-TemplateIndex::TemplateIndex(std::byte* ledger, uint32_t capacity)
-    : labels_(reinterpret_cast<Label*>(ledger), kMaxTemplates + 1),
-      marks_(reinterpret_cast<Mark*>(ledger + labels_.size_bytes()), capacity + 1UL) {
+off_t TemplateIndex::place_of(TemplateSlot slot) const {
+  return static_cast<off_t>(Arena::flags_bytes(arena_.capacity()) + raw(slot) * sizeof(Label) +
+                            (raw(slot) < kFirstLabels ? 0 : marks_.size_bytes()));
+}
+
+void TemplateIndex::write_label(TemplateSlot slot) const {
+  const Entry& entry = entries_.at(slot);
+  Label label{.pages = entry.identity.pages, .held = entry.held};
+  label.name = entry.identity.name;
+  label.digest = entry.identity.digest;
+  CHECK(::pwrite(arena_.ledger_file().fd(), &label, sizeof(label), place_of(slot)) ==
+        sizeof(label));
+}
+
+TemplateIndex::TemplateIndex(const Arena& arena)
+    : arena_(arena),
+      marks_(arena.ledger_file().at<Mark>(Arena::flags_bytes(arena.capacity()) +
+                                          kFirstLabels * sizeof(Label)),
+             arena.capacity() + 1UL) {
   // Slots are handed out from 1 up, so the first that was never used is the end.
-  for (uint16_t slot = 1; slot <= kMaxTemplates && !labels_[slot].name.empty(); ++slot) {
-    const Label& label = labels_[slot];
-    entries_.emplace(TemplateSlot{slot},
-                     Entry{{label.name.str(), label.digest.str(), label.pages}});
+  for (uint16_t number = 1; number <= kMaxTemplates; ++number) {
+    const TemplateSlot slot{number};
+    Label label{};
+    if (::pread(arena.ledger_file().fd(), &label, sizeof(label), place_of(slot)) != sizeof(label) ||
+        label.name.empty())
+      break;
+    const TemplateIdentity identity{label.name.str(), label.digest.str(), label.pages};
+    entries_.emplace(slot, Entry{.identity = identity, .held = label.held});
+    slots_.emplace(identity, slot);
   }
   if (entries_.empty()) return;
-  for (uint32_t frame = 1; frame <= capacity; ++frame) {
+  for (uint32_t frame = 1; frame < marks_.size(); ++frame) {
     const Mark mark = marks_[frame];
     if (mark.slot == kNoSlot) continue;
     Entry& entry = entries_.at(mark.slot);
@@ -34,10 +65,8 @@ TemplateIndex::TemplateIndex(std::byte* ledger, uint32_t capacity)
 }
 
 std::optional<TemplateSlot> TemplateIndex::slot_of(const TemplateIdentity& identity) const {
-  for (const auto& [slot, entry] : entries_) {
-    if (entry.identity == identity) return slot;
-  }
-  return std::nullopt;
+  const auto found = slots_.find(identity);
+  return found == slots_.end() ? std::nullopt : std::optional(found->second);
 }
 
 const TemplateIndex::Entry* TemplateIndex::find(const TemplateIdentity& identity) const {
@@ -47,7 +76,7 @@ const TemplateIndex::Entry* TemplateIndex::find(const TemplateIdentity& identity
 
 std::optional<TemplateSlot> TemplateIndex::held_as(std::string_view name) const {
   for (const auto& [slot, entry] : entries_) {
-    if (held(slot) && entry.identity.name == name) return slot;
+    if (entry.held && entry.identity.name == name) return slot;
   }
   return std::nullopt;
 }
@@ -58,12 +87,6 @@ std::optional<TemplateIndex::Origin> TemplateIndex::origin(FrameId frame) const 
   return Origin{mark.slot, mark.page};
 }
 
-std::optional<TemplateIndex::Origin> TemplateIndex::origin_or_claim(FrameId frame) const {
-  const Mark mark = marks_[raw(frame)];
-  if (mark.slot == kNoSlot) return std::nullopt;
-  return Origin{mark.slot, mark.page};
-}
-
 bool TemplateIndex::has_claims() const {
   for (const auto& [slot, entry] : entries_) {
     if (entry.claims > 0) return true;
@@ -71,20 +94,35 @@ bool TemplateIndex::has_claims() const {
   return false;
 }
 
+void TemplateIndex::set_held(TemplateSlot slot, bool held) {
+  entries_.at(slot).held = held;
+  write_label(slot);
+}
+
+size_t TemplateIndex::count_held() const {
+  return std::ranges::count_if(entries_, [](const auto& each) { return each.second.held; });
+}
+
+uint32_t TemplateIndex::room() const {
+  uint32_t room = kMaxTemplates;
+  for (const auto& [slot, entry] : entries_) room -= is_spent(entry) ? 0 : 1;
+  return room;
+}
+
 std::optional<TemplateSlot> TemplateIndex::open(const TemplateIdentity& identity) {
   if (const std::optional<TemplateSlot> known = slot_of(identity)) return known;
 
   auto slot = static_cast<TemplateSlot>(entries_.size() + 1);
   for (const auto& [used, entry] : entries_) {
-    if (entry.present + entry.claims == 0 && !held(used)) slot = used;
+    if (is_spent(entry)) slot = used;
   }
   if (raw(slot) > kMaxTemplates) return std::nullopt;
 
-  Label& label = labels_[raw(slot)];
-  label.name = identity.name;
-  label.digest = identity.digest;
-  label.pages = identity.pages;
+  if (const auto spent = entries_.find(slot); spent != entries_.end())
+    slots_.erase(spent->second.identity);
   entries_.insert_or_assign(slot, Entry{identity});
+  slots_.emplace(identity, slot);
+  write_label(slot);
   return slot;
 }
 
@@ -104,7 +142,7 @@ void TemplateIndex::accept_claim(FrameId frame) {
   if (mark.slot == kNoSlot || !mark.only_claimed) return;
   Entry& entry = entries_.at(mark.slot);
   if (entry.frames[mark.page] != kZeroFrame) return;
-  if (held(mark.slot)) return erase(frame);
+  if (entry.held) return erase(frame);
   entry.frames[mark.page] = frame;
   --entry.claims;
   ++entry.present;

@@ -11,6 +11,7 @@
 #include "base/fixed_string.h"
 #include "base/ids.h"
 #include "base/sparse_array.h"
+#include "hypervisor/memory/arena.h"
 #include "hypervisor/memory/frames_lock.h"
 
 namespace caravan {
@@ -23,7 +24,7 @@ struct TemplateIdentity {
   std::string digest;  // Of its bytes, in hexadecimal.
   uint32_t pages = 0;
 
-  bool operator==(const TemplateIdentity&) const = default;
+  auto operator<=>(const TemplateIdentity&) const = default;
 };
 
 // A template's place in one host's index.
@@ -44,7 +45,9 @@ enum class TemplateSlot : uint16_t {};
 // reading it. Which are held needs the host's lock.
 class TemplateIndex {
  public:
-  static constexpr uint32_t kMaxTemplates = 1024;
+  static constexpr uint32_t kMaxHeld = 1024;
+  // With those of which the host has only the frames that its VMs map.
+  static constexpr uint32_t kMaxTemplates = 16384;
 
   struct Origin {
     TemplateSlot slot;
@@ -65,19 +68,27 @@ class TemplateIndex {
     SparseArray<PageNumber, FrameId> frames{identity.pages};
     uint32_t present GUARDED_BY(frames_lock) = 0;
     uint32_t claims GUARDED_BY(frames_lock) = 0;
+    bool held = false;
   };
 
+  // At first. The ledger grows when it has more than 1,024 templates.
   static size_t ledger_bytes(uint32_t capacity);
-  TemplateIndex(std::byte* ledger, uint32_t capacity);
+  explicit TemplateIndex(const Arena& arena);
 
   const std::map<TemplateSlot, Entry>& entries() const { return entries_; }
   const Entry* find(const TemplateIdentity& identity) const;
   std::optional<TemplateSlot> slot_of(const TemplateIdentity& identity) const;
   std::optional<Origin> origin(FrameId frame) const REQUIRES(frames_lock);
-  std::optional<Origin> origin_or_claim(FrameId frame) const REQUIRES(frames_lock);
+  std::optional<Origin> origin_or_claim(FrameId frame) const REQUIRES(frames_lock) {
+    const Mark mark = marks_[raw(frame)];
+    if (mark.slot == kNoSlot) return std::nullopt;
+    return Origin{mark.slot, mark.page};
+  }
   bool has_claims() const REQUIRES(frames_lock);
   std::span<Mark> marks() const { return marks_; }
 
+  // How many more templates could be opened.
+  uint32_t room() const REQUIRES(frames_lock);
   // Finds or adds a template. Empty if the index is full. An entry that is not held and has no
   // frames or claims may make way for another, so a slot is not to be kept across a yield.
   std::optional<TemplateSlot> open(const TemplateIdentity& identity) REQUIRES(frames_lock);
@@ -93,11 +104,14 @@ class TemplateIndex {
   void erase_if(absl::FunctionRef<bool(FrameId)> unused) REQUIRES(frames_lock);
 
   // A held template is whole, and the hold counts as a reference to each of its frames.
-  bool held(TemplateSlot slot) const { return labels_[raw(slot)].held; }
-  void set_held(TemplateSlot slot, bool held) { labels_[raw(slot)].held = held; }
+  bool held(TemplateSlot slot) const { return entries_.at(slot).held; }
+  void set_held(TemplateSlot slot, bool held);
+  size_t count_held() const;
   std::optional<TemplateSlot> held_as(std::string_view name) const;
 
  private:
+  static constexpr TemplateSlot kNoSlot{0};
+
   struct Label {
     FixedString<kMaxNameBytes> name;  // Empty for a slot that was never used.
     FixedString<TemplateIdentity::kDigestBytes> digest;
@@ -105,9 +119,13 @@ class TemplateIndex {
     bool held;
   };
 
-  std::span<Label> labels_;
+  off_t place_of(TemplateSlot slot) const;
+  void write_label(TemplateSlot slot) const;
+
+  const Arena& arena_;
   std::span<Mark> marks_;
   std::map<TemplateSlot, Entry> entries_;
+  std::map<TemplateIdentity, TemplateSlot> slots_;
 };
 
 }  // namespace caravan

@@ -1,3 +1,1 @@
-caravan_library(simulated
-  USES caravan::hypervisor caravan::abi spdlog::spdlog
-  TEST_USES caravan::guest)
+caravan_library(simulated USES caravan::process caravan::scenario TEST_USES caravan::guest)

@@ -1,37 +1,16 @@
 #pragma once
 
-#include <memory>
-
-#include "base/socket.h"
-#include "hypervisor/backend.h"
+#include "hypervisor/process/backend.h"
 
 namespace caravan {
 
-// Whatever executes a simulated guest: a process for the agent, an object for the simulator.
-// Destroying the handle leaves the guest as it is.
-class GuestProcess {
+// A small process that runs a synthetic workload through its page table, straight in the arena.
+std::shared_ptr<const GuestKind> simulated_kind();
+
+// For a host that has no other kind.
+class SimulatedBackend : public ProcessBackend {
  public:
-  virtual ~GuestProcess() = default;
-
-  virtual void ring() = 0;
-  virtual void kill() = 0;
-  virtual bool dying() const = 0;  // From the moment at which it is killed, or begins to exit.
-  virtual int pid() const = 0;
-  virtual Endpoint address() const = 0;  // Of its client port.
-};
-
-// Makes simulated guests, and leaves it to a subclass to start and to watch their processes.
-class SimulatedBackend : public Backend {
- public:
-  Result<std::unique_ptr<GuestInstance>> create(Hypervisor& host, const GuestSpec& spec) final;
-  Status launch(const std::shared_ptr<Vm>& vm) final;
-
-  // Call it in place of Hypervisor::guest_exited. It may release the lock.
-  static void report_exit(Hypervisor& host, Vm& vm);
-
- private:
-  // It may release the lock. A VM that has had a process before gets the same address again.
-  virtual Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) = 0;
+  SimulatedBackend() : ProcessBackend({simulated_kind()}) {}
 };
 
 }  // namespace caravan

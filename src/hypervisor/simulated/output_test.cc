@@ -1,7 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "hypervisor/process/instance.h"
+#include "hypervisor/simulated/backend.h"
 #include "hypervisor/simulated/guest/guest.h"
-#include "hypervisor/simulated/instance.h"
 
 namespace caravan {
 namespace {
@@ -44,7 +45,7 @@ class OutputTest : public testing::Test, public Environment, public SimulatedBac
   const std::shared_ptr<Vm> vm =
       host.create({.name = "vm", .pages = 128, .boot = std::string(kIdle)}).value();
   const std::unique_ptr<Guest> guest =
-      Guest::boot(SimulatedGuest::of(*vm).region(), host.store().arena()).value();
+      Guest::boot(ProcessGuest::of(*vm).region(), host.store().arena()).value();
 };
 
 TEST_F(OutputTest, DiscardingClosesEveryConnectionUnansweredAndTheGuestGoesOnHolding) {

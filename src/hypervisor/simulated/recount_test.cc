@@ -4,7 +4,8 @@
 
 #include <random>
 
-#include "hypervisor/simulated/instance.h"
+#include "hypervisor/process/instance.h"
+#include "hypervisor/simulated/backend.h"
 
 namespace caravan {
 namespace {
@@ -31,10 +32,10 @@ class RecountTest : public testing::Test, public Environment, public SimulatedBa
     for (uint32_t number = 0; number < kPages; ++number) {
       const PageNumber page{number};
       if (newest) {
-        SimulatedGuest::of(*vm).frames().map(
-            page, {SimulatedGuest::of(*newest).frames().write_protect(page)});
+        ProcessGuest::of(*vm).frames().map(
+            page, {ProcessGuest::of(*newest).frames().write_protect(page)});
       } else {
-        SimulatedGuest::of(*vm).frames().vacate(page, reservation);
+        ProcessGuest::of(*vm).frames().vacate(page, reservation);
       }
     }
     newest = vm;
@@ -44,8 +45,8 @@ class RecountTest : public testing::Test, public Environment, public SimulatedBa
   void carry_on(int slice) {
     for (const auto& [name, vm] : host.vms()) {
       for (int i = 0; i < 200; ++i) {
-        SimulatedGuest::of(*vm).frames().vacate(
-            PageNumber{static_cast<uint32_t>(chance() % kPages)}, reservation);
+        ProcessGuest::of(*vm).frames().vacate(PageNumber{static_cast<uint32_t>(chance() % kPages)},
+                                              reservation);
       }
     }
     if (slice == 1 || slice == 12) add_guest();
@@ -86,14 +87,14 @@ TEST_F(RecountTest, FindsALeakAndAWrongCountAmongAllThatChange) {
   EXPECT_EQ(first.wrong, 1);
   EXPECT_EQ(first.mapped, host.store().used() - 2);
 
-  host.store().retain(SimulatedGuest::of(*newest).frames().at(PageNumber{0}).frame);
+  host.store().retain(ProcessGuest::of(*newest).frames().at(PageNumber{0}).frame);
   EXPECT_EQ(count_on_a_busy_host().wrong, 2);
 }
 
 TEST_F(RecountTest, FindsAWritablePageThatSharesItsFrame) {
   const PageNumber page{kPages - 1};
-  SimulatedGuest::of(*newest).region().page_table().set(
-      page, {SimulatedGuest::of(*newest).frames().at(page).frame, true});
+  ProcessGuest::of(*newest).region().page_table().set(
+      page, {ProcessGuest::of(*newest).frames().at(page).frame, true});
   EXPECT_EQ(Recount::of(host).wrong, 1);
 }
 

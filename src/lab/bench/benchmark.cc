@@ -17,6 +17,7 @@ namespace {
 // A guest may be stalled at the drain's last instant, while its client is between two requests.
 constexpr Duration kAftermath = 100ms;
 constexpr Duration kClientPatience = 20s;
+constexpr Duration kOrphansPatience = 2s;  // When some of the clients' VMs are dead.
 
 // Guests split frames at their full rate at any scale, so a long rest would change a small
 // scenario.
@@ -72,7 +73,7 @@ Result<std::unique_ptr<ClientCrowd>> start_clients(const Testbed& testbed) {
 // From running guests to verified figures.
 class Trial {
  public:
-  Trial(const Testbed& testbed, const Baseline& baseline, ClientCrowd& clients,
+  Trial(Testbed& testbed, const Baseline& baseline, ClientCrowd& clients,
         const BenchObserver& observer)
       : testbed_(testbed), baseline_(baseline), observer_(observer), clients_(clients) {
     result_.shaped_by_kernel = testbed.network() != nullptr;
@@ -85,17 +86,27 @@ class Trial {
     std::this_thread::sleep_for(rest_time(testbed_.options().scale));
     ASSIGN_OR_RETURN(const StepCounts rest_end, count_steps(testbed_));
 
+    std::pair<StepCounts, StepCounts> in_step;
+    if (testbed_.options().prepare) {
+      ASSIGN_OR_RETURN(in_step, prepare());
+    }
+
     observer_.on_stage("Draining");
     RETURN_IF_ERROR(read_hosts(&HostFigures::before));
     footprint_measured_at_ = Clock::now();
     ASSIGN_OR_RETURN(result_.footprint, measure_footprint(testbed_, baseline_));
     ASSIGN_OR_RETURN(const StepCounts drain_begin, count_steps(testbed_));
     RETURN_IF_ERROR(drain_in_weather());
-    ASSIGN_OR_RETURN(const StepCounts drain_end, count_steps(testbed_));
-    result_.note(come_late());
+    ASSIGN_OR_RETURN(const StepCounts drain_end,
+                     last_steps_ ? *last_steps_ : count_steps(testbed_));
+    result_.note(result_.source_killed() ? testbed_.bury_source() : come_late());
     std::this_thread::sleep_for(kAftermath);
-    result_.note(clients_.finish(kClientPatience));
+    result_.note(result_.source_killed() ? clients_.abandon(kOrphansPatience)
+                                         : clients_.finish(kClientPatience));
+    if (result_.survival) result_.note(judge_survival());
     result_.at_rest = experience(rest_begin, rest_end, 0s);
+    if (result_.prepared)
+      result_.prepared->while_in_step = experience(in_step.first, in_step.second, 0s);
     result_.in_drain = experience(drain_begin, drain_end, kAftermath);
 
     observer_.on_stage("Verifying");
@@ -105,10 +116,24 @@ class Trial {
 
  private:
   Status read_hosts(api::Host HostFigures::*when) {
-    for (size_t i = 0; i < result_.hosts.size(); ++i) {
+    result_.hosts[Testbed::kSource].after = result_.hosts[Testbed::kSource].before;
+    for (size_t i = result_.source_killed() ? Testbed::kDestination : 0; i < result_.hosts.size();
+         ++i) {
       ASSIGN_OR_RETURN(result_.hosts[i].*when, testbed_.hosts()[i].agent.get_host());
     }
     return ok();
+  }
+
+  Result<std::pair<StepCounts, StepCounts>> prepare() {
+    observer_.on_stage("Preparing");
+    PreparedFigures& figures = result_.prepared.emplace();
+    ASSIGN_OR_RETURN(figures.first_copy,
+                     make_first_copy(testbed_, drain_request(testbed_), observer_.on_status));
+    ASSIGN_OR_RETURN(const StepCounts begin, count_steps(testbed_));
+    ASSIGN_OR_RETURN(figures.in_step,
+                     keep_in_step(testbed_, figures.first_copy, observer_.on_status));
+    ASSIGN_OR_RETURN(const StepCounts end, count_steps(testbed_));
+    return std::pair(begin, end);
   }
 
   Status drain_in_weather() {
@@ -132,10 +157,22 @@ class Trial {
     ASSIGN_OR_RETURN(DrainMeter meter, DrainMeter::start(testbed_));
     clients_.take_longest_wait();
     const Instant commanded_at = Clock::now();
+    std::optional<PowerCut> cut;
+    if (request.options().has_deadline()) {
+      cut.emplace(testbed_, commanded_at + deadline());
+      result_.survival.emplace();
+    }
     Status metering;
     const auto on_status = [&](const api::Migration& status) {
       const Instant now = Clock::now();
+      if (cut && cut->has_begun()) return false;
       result_.drain_time = now - commanded_at;
+      if (cut && !result_.survival->forecast_after &&
+          status.vms_in_time_size() + status.vms_late_size() > 0) {
+        result_.survival->forecast_after = result_.drain_time;
+        result_.survival->called_in_time.assign(status.vms_in_time().begin(),
+                                                status.vms_in_time().end());
+      }
       if (status.state() != api::Migration::ADMITTING && result_.footprint_lag == 0s) {
         result_.footprint_lag = now - footprint_measured_at_;
       }
@@ -148,7 +185,22 @@ class Trial {
     result_.traffic = meter.traffic();
     result_.stolen_cores = meter.stolen_cores();
     for (size_t i = 0; i < result_.hosts.size(); ++i) result_.hosts[i].usage = meter.usage_of(i);
-    return metering;
+    if (!cut || !(last_steps_ = cut->call_off())) return metering;
+    result_.survival->source_killed = true;
+    if (!is_final(result_.migration)) result_.migration.set_reason("its source was killed");
+    return ok();
+  }
+
+  Duration deadline() const { return testbed_.options().migration.deadline().within_ms() * 1ms; }
+
+  Status judge_survival() {
+    Survival& survival = *result_.survival;
+    RETURN_IF_ERROR(count_survivors(testbed_, result_.migration, survival));
+    if (!result_.floor || !survival.source_killed) return ok();
+    survival.useful_share = to_seconds(*result_.floor) / to_seconds(deadline()) *
+                            static_cast<double>(result_.footprint.bytes_of(survival.saved)) /
+                            static_cast<double>(result_.footprint.bytes);
+    return ok();
   }
 
   Status come_late() {
@@ -164,8 +216,7 @@ class Trial {
   }
 
   Experience experience(const StepCounts& begin, const StepCounts& end, Duration aftermath) const {
-    return {clients_.waits_between(begin.at, end.at + aftermath),
-            work_kept(testbed_.guests(), begin, end)};
+    return {clients_.waits_between(begin.at, end.at + aftermath), work_kept(guests_, begin, end)};
   }
 
   Status verify() {
@@ -177,11 +228,13 @@ class Trial {
     return ok();
   }
 
-  const Testbed& testbed_;
+  Testbed& testbed_;
   const Baseline& baseline_;
   const BenchObserver& observer_;
   ClientCrowd& clients_;
   Instant footprint_measured_at_;
+  const std::vector<BenchGuest> guests_ = testbed_.guests();  // Those that die included.
+  std::optional<Result<StepCounts>> last_steps_;              // Of a source that was killed.
   BenchResult result_;
 };
 

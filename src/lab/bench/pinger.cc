@@ -29,12 +29,12 @@ Result<std::unique_ptr<Pinger>> Pinger::start(const Node& from, const Node& to) 
   RETURN_IF_ERROR(from.space->run("echo $(id -g) $(id -g) > /proc/sys/net/ipv4/ping_group_range"));
   RETURN_IF_ERROR(from.space->visit([&] {
     constexpr int kOn = 1;
-    const sockaddr_in address = target.to_sockaddr();
+    SocketAddress address = target.to_sockaddr();
     const int socket = ::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP);
     pinger->socket_ = Fd(socket);
-    const bool ready =
-        socket >= 0 && ::setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &kOn, sizeof kOn) == 0 &&
-        ::connect(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+    const bool ready = socket >= 0 &&
+                       ::setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &kOn, sizeof kOn) == 0 &&
+                       ::connect(socket, address.get(), address.size) == 0;
     return ready ? ok() : os_error("cannot ping {}", to.ip);
   }));
   pinger->thread_ = std::jthread(std::bind_front(&Pinger::run, pinger.get()));

@@ -8,6 +8,8 @@
 #include "lab/bench/client_crowd.h"
 #include "lab/bench/drain_meter.h"
 #include "lab/bench/page_maps.h"
+#include "lab/bench/power_cut.h"
+#include "lab/bench/prepared_copy.h"
 #include "lab/bench/weather_maker.h"
 #include "lab/bench/work_kept.h"
 #include "proto/model.pb.h"
@@ -24,6 +26,13 @@ struct HostFigures {
   AgentUsage usage;
   api::Host before;  // As the drain starts.
   api::Host after;   // Once all is verified.
+};
+
+// All that came before the order, and that the drain's own figures leave out.
+struct PreparedFigures {
+  Stretch first_copy;
+  Stretch in_step;
+  Experience while_in_step;
 };
 
 struct BenchResult {
@@ -45,10 +54,14 @@ struct BenchResult {
   Duration late_client_wait{};  // The longest, at the guests' first addresses as the drain ends.
   std::array<HostFigures, 2> hosts;  // By Testbed::kSource and kDestination.
 
+  std::optional<Survival> survival;  // Under a deadline.
+  std::optional<PreparedFigures> prepared;
+
   uint64_t pages_checked = 0;
   Duration verification_time{};
   std::vector<std::string> problems;  // The figures count only if there are none.
 
+  bool source_killed() const { return survival && survival->source_killed; }
   bool committed() const { return migration.state() == api::Migration::COMMITTED; }
   std::optional<double> over_floor() const {
     if (!committed() || !floor || *floor == 0s) return std::nullopt;

@@ -10,7 +10,6 @@
 #include "base/process.h"
 #include "base/units.h"
 #include "control/client/hosts.h"
-#include "registry/permissions.h"
 #include "security/authority.h"
 
 namespace caravan {
@@ -62,26 +61,6 @@ Result<Endpoint> free_endpoint(const std::string& ip) {
   return Endpoint::of_socket(probe);
 }
 
-std::vector<std::string> etcd_command(const Settings& settings) {
-  std::vector<std::string> command = {
-      "etcd",
-      "--data-dir=data",
-      "--logger=zap",
-      "--log-level=warn",
-      "--auto-compaction-retention=1h",
-      "--listen-peer-urls=unix://peers:0",  // A lone member needs no port for peers.
-      "--listen-client-urls=" + settings.etcd_urls,
-      "--advertise-client-urls=" + settings.etcd_urls,
-  };
-  if (settings.insecure) return command;
-  const std::string certs = settings.certs;
-  command.insert(command.end(),
-                 {"--client-cert-auth", "--trusted-ca-file=" + certs + "/ca.crt",
-                  "--client-crl-file=" + certs + "/ca.crl", "--cert-file=" + certs + "/etcd.crt",
-                  "--key-file=" + certs + "/etcd.key"});
-  return command;
-}
-
 // Polls `check` until it is OK. ABORTED if the daemon ends first.
 Status wait_until_ready(const std::string& name, const Daemon& daemon,
                         const std::function<Status()>& check) {
@@ -124,12 +103,13 @@ Status Cluster::start_etcd(const std::string& ip) {
   ASSIGN_OR_RETURN(const Endpoint endpoint, free_endpoint(ip));
   settings_.etcd_urls = (settings_.insecure ? "http://" : "https://") + endpoint.to_string();
   ASSIGN_OR_RETURN(client_, Client::connect(settings_));
-  Result<Daemon> etcd = Daemon::spawn(etcd_command(settings_), directory_ / "etcd");
-  if (!etcd.ok()) {
-    return error(Code::kFailedPrecondition, "{}; it comes in the package etcd-server",
-                 message_of(etcd.status()));
-  }
-  etcd_.emplace(*std::move(etcd));
+  // A lone member opens no port for peers.
+  const auto command =
+      own_command({"etcd", "serve", "--name=local", "--listen", endpoint.to_string(),
+                   "--members=local=" + endpoint.with_port(2380).to_string(), "--data-dir",
+                   directory_ / "etcd/data"});
+  ASSIGN_OR_RETURN(Daemon member, Daemon::spawn(command, directory_ / "etcd"));
+  etcd_.emplace(std::move(member));
   return wait_until_ready("etcd", *etcd_, [&] {
     RETURN_IF_ERROR(connect_to(endpoint, 1s).status());
     return client_->registry().hosts().status();
@@ -147,14 +127,11 @@ Status Cluster::add_hosts(const std::vector<HostSpec>& hosts) {
 }
 
 Status Cluster::admit(const std::vector<HostSpec>& hosts) const {
-  std::set<EtcdUser> users;
   for (const HostSpec& host : hosts) {
-    ASSIGN_OR_RETURN(const Issued issued,
-                     issue_certificate(settings_.certs, {Principal::Role::kHost, host.name}));
-    users.insert(EtcdUser::in(issued.pem));
+    RETURN_IF_ERROR(
+        issue_certificate(settings_.certs, {Principal::Role::kHost, host.name}).status());
   }
-  if (!other_build_.empty()) return ok();
-  return secure_etcd(settings_.etcd_urls, client_->security(), users).status();
+  return ok();
 }
 
 Status Cluster::start_agent(const HostSpec& host) {
@@ -162,9 +139,9 @@ Status Cluster::start_agent(const HostSpec& host) {
     return error(Code::kAlreadyExists, "the cluster has a host {} already", host.name);
   }
   const fs::path directory = directory_ / ("host-" + host.name);
-  std::vector<std::string> command =
-      own_command({"agent", "--name", host.name, "--memory", std::to_string(host.memory_bytes),
-                   "--listen", host.launch.ip + ":0", "--state-dir", directory / "state"});
+  std::vector<std::string> command = own_command(
+      {"agent", "--name", host.name, "--memory", std::to_string(host.memory_bytes), "--overcommit",
+       "--listen", host.launch.ip + ":0", "--state-dir", directory / "state"});
   const std::vector<std::string>& prefix = host.launch.command_prefix;
   command.insert(command.begin(), prefix.begin(), prefix.end());
   command.insert(command.end(), host.flags.begin(), host.flags.end());
@@ -188,10 +165,10 @@ Result<Endpoint> Cluster::start_page() {
   return address;
 }
 
-// This very program, or the other build's, pointed at the cluster.
+// This build's `caravan`, or the other's, pointed at the cluster.
 std::vector<std::string> Cluster::own_command(std::initializer_list<std::string> words) const {
-  std::vector<std::string> command = {
-      other_build_.empty() ? own_program() : fs::absolute(other_build_ / "caravan")};
+  const fs::path folder = other_build_.empty() ? own_program().parent_path() : other_build_;
+  std::vector<std::string> command = {fs::absolute(folder / "caravan")};
   command.insert(command.end(), words);
   command.push_back("--etcd=" + settings_.etcd_urls);
   command.push_back(settings_.insecure ? "--insecure" : "--certs=" + settings_.certs.string());

@@ -1,6 +1,6 @@
 #pragma once
 
-// A whole cluster on this machine: certificates, one etcd with access control, and agents.
+// A whole cluster on this machine: certificates, one member, and agents.
 
 #include <filesystem>
 #include <map>
@@ -27,8 +27,8 @@ struct ClusterOptions {
   std::filesystem::path directory;  // For all of its state. The cluster makes it and removes it.
   bool insecure = false;
   std::string etcd_ip = "127.0.0.1";  // Must be an address of this network namespace.
-  // The directory of another build's programs, to run in place of these. Its agents may write other
-  // keys than ours, so etcd then has no access control.
+  // The directory of another build's programs, to run in place of these. It must be of release
+  // 0.2.0 or later.
   std::filesystem::path other_build;
 };
 

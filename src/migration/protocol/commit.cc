@@ -8,6 +8,8 @@
 namespace caravan::protocol {
 namespace {
 
+constexpr const char* kForgotten = "etcd has forgotten the migration";
+
 void insert(Guests& guests, GuestIndex guest) {
   guests.insert(std::ranges::upper_bound(guests, guest), guest);
 }
@@ -48,12 +50,12 @@ void unenrol(const Round& round, Turn& turn) {
 
 // A round with a record of its own can be aborted alone, and its guests can join a later one.
 bool outlives_abort_of(const Round& round, const Turn& turn) {
-  return round.number > 0 && !turn.facts.trouble && turn.facts.peer_retries != Retries::kNone;
+  return round.number > 0 && !turn.facts.trouble;
 }
 
 // The whole group's can be tried again only if it is not aborted, but has its leave retracted.
 bool may_retry(const Round& round, const Facts& facts) {
-  return round.number == 0 && !facts.trouble && facts.peer_retries == Retries::kGroupsToo &&
+  return round.number == 0 && !facts.trouble &&
          round.attempt < std::numeric_limits<decltype(round.attempt)>::max();
 }
 
@@ -171,6 +173,7 @@ Next on(const In<Open, Recording, Abandoning> auto&, const GiveUp&, Turn& turn) 
 
 // An agent that has stood still has an old answer, and guests that are due at home.
 Next on(Recording state, Recorded, Turn& turn) {
+  if (turn.facts.peer_lacks_registry) return kStay;
   if (turn.now >= turn.facts.lease_end) {
     turn.raise(Tick{});
     return kStay;
@@ -203,6 +206,18 @@ Next on(const InDoubt& state, Tick, Turn& turn) {
   return decide(state.progress, state.round, turn.look);
 }
 
+// A mortal guest can die for as long as etcd takes to answer.
+bool regrets_abort(const Deciding& state, const Facts& facts, Look look) {
+  return state.proposal == Outcome::kAbort && !facts.never_gave_leave &&
+         decide(state.progress, state.round, look).proposal != Outcome::kAbort;
+}
+
+// Only another write can settle the one that may have left, even if no guest is held here any more.
+Next on(const Deciding& state, const In<Tick, Reachable> auto&, Turn& turn) {
+  if (!regrets_abort(state, turn.facts, turn.look)) return kStay;
+  return Deciding{state.progress, state.round, Outcome::kCommit};
+}
+
 // The destination will never propose `commit`, so unless this end has, there is no more doubt.
 // A retraction may be on its way, so that is seen through before there is another attempt.
 Next on(Deciding state, Declined, Turn& turn) {
@@ -223,13 +238,6 @@ Next on(In<InDoubt, Deciding> auto state, const Decided& decided, Turn& turn) {
     note_commit(state.progress, turn);
     return await_list(state.progress, state.round, turn);
   }
-  // This host has lost a guest, or it would have asked for that itself. Its own `Abort` would have
-  // the destination end the only copy.
-  if (decided.suspect) {
-    const Ended ending = abort(turn);
-    turn.send(Failing{ending.reason});
-    return Over{ending};
-  }
   if (!outlives(decided, state.round, turn)) return Over{abort(turn)};
   unenrol(state.round, turn);
   state.progress.kept.clear();
@@ -237,12 +245,31 @@ Next on(In<InDoubt, Deciding> auto state, const Decided& decided, Turn& turn) {
   return between_rounds(state.progress, turn);
 }
 
-// It never had the leave, or has seen the outcome in etcd.
+// A destination that has ended without this leave gives its word only once it is rid of the link.
+Next on(const In<Unconfirmed, Settling> auto& state, const Abort& last_word, Turn& turn) {
+  if (last_word.won != state.round.number) turn.order(HangUp{});
+  return kStay;
+}
+
+// The destination may have committed before etcd forgot, and a later restore may bring that back.
+// So the guests run on in an epoch that outranks it.
+void outrank_forgotten_commit(const Abort& last_word, const Progress& progress, Turn& turn) {
+  if (!last_word.reason.ends_with(kForgotten)) return;
+  for (const GuestIndex guest : progress.kept) turn.order(NoteEpoch{guest});
+}
+
+// It never had the leave, has seen the outcome in etcd, or has found that etcd has forgotten it.
 template <In<InDoubt, Deciding> S>
 Next on(const S& state, const Abort& last_word, Turn& turn) {
   if (last_word.won == state.round.number)
     return on(state, Decided{state.round.number, Outcome::kCommit}, turn);
-  if constexpr (std::same_as<S, Deciding>) return on(state, Declined{}, turn);
+  if constexpr (std::same_as<S, Deciding>) {
+    if (state.proposal != Outcome::kCommit)
+      outrank_forgotten_commit(last_word, state.progress, turn);
+    if (state.proposal == Outcome::kCommit) turn.order(HangUp{});
+    return on(state, Declined{}, turn);
+  }
+  outrank_forgotten_commit(last_word, state.progress, turn);
   return Over{abort(turn)};
 }
 
@@ -282,6 +309,7 @@ State settle(Settling state, Turn& turn) {
     turn.give_up("{} has not said that it runs VM {}", turn.terms.destination,
                  turn.terms.name(state.progress.kept.front()));
     let_go<Unvouched>(state.round.guests, state.progress, turn);
+    if (state.cancelled) return Over{end({Verdict::kUnconfirmed}, turn)};
   }
   const Guests back = home_bound(state, turn.facts);
   if (back.empty()) return between_rounds(state.progress, turn);
@@ -357,7 +385,7 @@ Next on(Settling state, const TakenBack& back, Turn& turn) {
       turn.order(NoteEpoch{guest, back.epochs.at(guest)});
       turn.raise(Unenrolled{guest});
     } else {
-      turn.raise(contains(back.missing, guest) ? Event(Unvouched{guest}) : Deleted{guest});
+      turn.raise(Deleted{guest});
     }
   }
   return settle(state, turn);
@@ -370,6 +398,19 @@ Next on(const S& state, const Cancelled&, Turn& turn) {
   S next = state;
   next.cancelled = true;
   return next;
+}
+
+// Nothing can say any more whose the guests with leave are. A last word would have the destination
+// end its copies, which may be the only ones.
+Next on(GaveLeave auto state, Forgotten, Turn& turn) {
+  turn.send(Failing{kForgotten});
+  let_go<Unvouched>(state.round.guests, state.progress, turn);
+  return Over{end({Verdict::kUnconfirmed, kForgotten}, turn)};
+}
+
+Next on(const In<Open, Recording, Abandoning> auto&, Forgotten, Turn& turn) {
+  turn.raise(GiveUp{kForgotten});
+  return kStay;
 }
 
 }  // namespace
@@ -387,7 +428,7 @@ std::optional<Request> request(const State& state, const Facts& facts, Look look
     return Decide{s->round, Outcome::kAbort, /*retry=*/true};
   }
   if (const auto* s = std::get_if<Deciding>(&state)) {
-    if (!s->proposal) return Read{s->round};
+    if (!s->proposal || regrets_abort(*s, facts, look)) return Read{s->round};
     return Decide{s->round, *s->proposal,
                   s->proposal == Outcome::kAbort && may_retry(s->round, facts)};
   }
@@ -412,14 +453,24 @@ namespace {
 using Next = std::optional<State>;
 
 template <typename S>
-concept HasLeave = In<S, Proposing, Listing, Withdrawing>;
+concept HasLeave = In<S, Proposing, Listing, Checking, Withdrawing>;
 
 Next on(const auto& state, const auto& event, Turn&) { return follow_audits<State>(state, event); }
 
 Next on(const Open&, const GiveUp&, Turn& turn) { return Over{abort(turn)}; }
 
+// The source has committed for the sake of a guest that it had lost, by a leave that was never
+// taken here. It waits for a word, which this host gives from the record once the migration is
+// over.
+Next on(const Open& state, const Word& word, Turn& turn) {
+  if (word.round == 0 || word.round > state.progress.rounds)
+    turn.give_up("{} has settled a commit that {} had no leave for", turn.terms.source,
+                 turn.terms.destination);
+  return kStay;
+}
+
 // A leave may have crossed a Returned, or be said again on a new link.
-template <In<Open, Proposing, Listing, Withdrawing> S>
+template <In<Open, Proposing, Listing, Checking, Withdrawing> S>
 Next on(const S& state, const Leave& leave, Turn& turn) {
   const auto& [number, guests, attempt] = leave.round;
   if (number == state.progress.rounds && (number > 0 || HasLeave<S>)) return kStay;
@@ -445,19 +496,12 @@ Next on(const HasLeave auto& state, const In<GiveUp, Reconnected> auto&, Turn& t
   return kStay;
 }
 
-// The copies here may be the only ones, so they end only if the source itself says that it aborts.
-Next on_suspect_abort(const Proposing& state, Turn& turn) {
-  if (!turn.facts.peer_present()) {
-    for (const GuestIndex guest : runnable(state.progress.kept, turn.look))
-      turn.raise(Unvouched{guest});
-    return Over{abort(turn)};
-  }
-  if (!turn.facts.trouble) turn.give_up("etcd has an abort that the source has not signed");
-  return kStay;
+void call(const Guests& guests, Turn& turn) {
+  for (const GuestIndex guest : guests) turn.order(Call{guest});
+  turn.raise(Called{guests});
 }
 
 Next on(Proposing state, Decided decided, Turn& turn) {
-  if (decided.suspect) return on_suspect_abort(state, turn);
   if (decided.outcome == Outcome::kAbort) {
     if (!outlives(decided, state.round, turn)) return Over{abort(turn)};
     unenrol(state.round, turn);
@@ -465,6 +509,7 @@ Next on(Proposing state, Decided decided, Turn& turn) {
     return Open{state.progress};
   }
   note_commit(state.progress, turn);
+  call(state.progress.kept, turn);
   // A process can take seconds to exit, and the source should not wait for that.
   const Guests& kept = state.progress.kept;
   for (const GuestIndex guest : without(kept, runnable(kept, turn.look))) turn.raise(Died{guest});
@@ -501,7 +546,6 @@ State take_over(Listing state, const Listed& listed, Turn& turn) {
     turn.raise(Unvouched{guest});
 
   let_go<Deleted>(among(listed.gone, listed.arrivals), progress, turn);
-  let_go<Unvouched>(runnable(among(listed.missing, listed.arrivals), turn.look), progress, turn);
   const Guests arriving = among(progress.kept, listed.arrivals);
   const Guests refused = without(arriving, runnable(arriving, turn.look));
   let_go<Moved>(without(arriving, refused), progress, turn);
@@ -512,14 +556,30 @@ State take_over(Listing state, const Listed& listed, Turn& turn) {
   return Open{progress};
 }
 
-// It would have held this list back, had it known then what it knows now.
+// Only a list of the whole round can be withdrawn, and only for a source that is there.
 Next on(const Listing& state, const Listed& listed, Turn& turn) {
-  const Guests guests = without(state.progress.kept, listed.gone);
-  const Guests dead = held_as(Holding::kNothing, guests, turn.look);
-  const Guests silent = among(guests, listed.silent);
-  if (!may_withdraw(state, listed, turn.facts) ||
-      (silent.empty() && (dead.empty() || state.round.number > 0)))
+  if (listed.arrivals != state.round.guests || !turn.facts.peer_present())
     return take_over(state, listed, turn);
+  call(state.progress.kept, turn);
+  return Checking{state.progress, state.round, listed};
+}
+
+// Until all have answered or one has failed, or the source could no longer take them back. It would
+// have held this list back, had it known then what it knows now.
+Next on(const Checking& state, const In<Called, Answered, Silent, Died, LinkLost, Tick> auto&,
+        Turn& turn) {
+  const Listing listing{state.progress, state.round};
+  if (!turn.facts.peer_present()) return take_over(listing, state.listed, turn);
+  const Guests unanswered = among(state.progress.kept, turn.facts.signs.unanswered);
+  const Guests unheard = among(unanswered, turn.facts.signs.silent);
+  if (!unanswered.empty() && unheard.empty() && runnable(unanswered, turn.look) == unanswered)
+    return kStay;
+
+  const Guests guests = without(state.progress.kept, state.listed.gone);
+  const Guests dead = held_as(Holding::kNothing, guests, turn.look);
+  const Guests silent = among(guests, unheard);
+  if (silent.empty() && (dead.empty() || state.round.number > 0))
+    return take_over(listing, state.listed, turn);
   for (const GuestIndex guest : dead) turn.raise(Died{guest});
   for (const GuestIndex guest : silent) turn.raise(Overdue{guest});
   return Withdrawing{state.progress, state.round};
@@ -534,17 +594,26 @@ Next on(const Withdrawing& state, const Listed& listed, Turn& turn) {
   return take_over({state.progress, state.round}, listed, turn);
 }
 
+// It takes none over, so a source that hears its last word may run them. Or the source may be dead.
+Next on(const HasLeave auto& state, Forgotten, Turn& turn) {
+  for (const GuestIndex guest : runnable(state.progress.kept, turn.look))
+    turn.raise(Unvouched{guest});
+  return Over{end({Verdict::kAborted, kForgotten}, turn)};
+}
+
+Next on(const Open&, Forgotten, Turn& turn) {
+  turn.raise(GiveUp{kForgotten});
+  return kStay;
+}
+
 }  // namespace
 
 Next react(const State& state, const Event& event, Turn& turn) {
+  if (is<Open>(state) && is<Word>(event))
+    return on(std::get<Open>(state), std::get<Word>(event), turn);
   return std::visit(
       [&](const auto& s, const auto& e) { return is_stale(s, e) ? kStay : on(s, e, turn); }, state,
       event);
-}
-
-bool may_withdraw(const Listing& state, const Listed& listed, const Facts& facts) {
-  return listed.arrivals == state.round.guests && facts.peer_present() &&
-         facts.peer_allows_withdrawal;
 }
 
 std::optional<Request> request(const State& state, const Facts& facts, Look look) {
@@ -552,11 +621,14 @@ std::optional<Request> request(const State& state, const Facts& facts, Look look
     return Decide{s->round, s->progress.kept.empty() ? Outcome::kAbort : Outcome::kCommit,
                   may_retry(s->round, facts)};
   if (const auto* s = std::get_if<Listing>(&state)) {
-    // A group that lacks a guest should go back whole, and only a source that lives can take it.
+    // The list is held back for a whole group that has lost a guest, or for a guest that has shown
+    // no life since its commit won, so that the source takes them back. That is not done for a
+    // source that may be dead, since the copies here may then be the only ones.
     const Guests held = runnable(s->progress.kept, look);
-    if (s->round.number == 0 && held != s->round.guests && facts.peer_present())
-      return Read{s->round};
-    return List{s->round, held};
+    if (!facts.in_touch()) return List{s->round, held};
+    if (s->round.number == 0 && held != s->round.guests) return Read{s->round};
+    if (among(held, facts.signs.unanswered).empty()) return List{s->round, held};
+    if (facts.trouble) return Read{s->round};
   }
   if (const auto* s = std::get_if<Withdrawing>(&state)) return Withdraw{s->round};
   return std::nullopt;

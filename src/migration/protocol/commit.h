@@ -26,8 +26,7 @@
 //
 // One rule says who may end a copy. Once `commit` has won, a host ends a whole copy only on the
 // other host's word (word.h) that it has that guest alive. A list is not a word, and nor is
-// silence. What etcd says ends a copy only if it is signed (registry/signatures.h), and otherwise
-// puts it in quarantine at most.
+// silence.
 
 #include "migration/protocol/turn.h"
 
@@ -57,7 +56,8 @@ struct Recording { Progress progress; Round round; Instant since; };
 // One of its guests has come home before the destination took the leave.
 struct Abandoning { Progress progress; Round round; Instant since; };
 struct InDoubt { Progress progress; Round round; };
-// It asks etcd for the outcome. A host that holds none of the guests has no say in that.
+// It asks etcd for the outcome. A host that holds none of the guests has no say in that, and one
+// that loses a guest meanwhile asks for `abort` no more.
 struct Deciding { Progress progress; Round round; std::optional<Outcome> proposal; };
 // The commit has won.
 struct Unconfirmed { Progress progress; Round round; std::optional<Instant> list_at; bool cancelled = false; };
@@ -73,23 +73,23 @@ inline bool at_end(const State& state) { return is<Over>(state); }
 
 }  // namespace source_commit
 
-//     ┌────────────────────┐  guests are left for a later round
-//     ▼                    │
-//   Open ─▶ Proposing ─▶ Listing ─▶ Over, as from any other state
-//                          ▲ ▼
-//                       Withdrawing
+//     ┌────────────────────┬───────────┬───────────┐  guests are left for a later round
+//     ▼                    │           │           │
+//   Open ─▶ Proposing ─▶ Listing ─▶ Checking ─▶ Withdrawing     Any state leads to Over.
+//                          ▲───────────────────────┘
 namespace destination_commit {
 
 struct Open { Progress progress; };
 // The copies here may be the only ones, so no trouble makes a host that has any propose `abort`.
 struct Proposing { Progress progress; Round round; };
 struct Listing { Progress progress; Round round; };  // The commit has won.
+// A guest may have been stopped while the list was on its way, so each is called once more.
+struct Checking { Progress progress; Round round; Listed listed; };
 // Its request may take effect at any time, so it takes no guest over until that is answered.
 struct Withdrawing { Progress progress; Round round; };
 struct Over { Ended end; };
 
-using State = std::variant<Open, Proposing, Listing, Withdrawing, Over>;
-bool may_withdraw(const Listing& state, const Listed& listed, const Facts& facts);
+using State = std::variant<Open, Proposing, Listing, Checking, Withdrawing, Over>;
 std::optional<State> react(const State& state, const Event& event, Turn& turn);
 std::optional<Request> request(const State& state, const Facts& facts, Look look);
 inline bool at_end(const State& state) { return is<Over>(state); }

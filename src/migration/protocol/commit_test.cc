@@ -40,6 +40,25 @@ TEST(SourceCommit, GivingLeave) {
   }));
 }
 
+TEST(SourceCommit, WhenEtcdHasForgottenIt) {
+  using namespace source_commit;
+  EXPECT_EQ("", failures<State>({
+      {Abandoning{{}, kBoth}, Forgotten{}, "!GiveUp(aborted)"},
+      {Deciding{kBothKept, kBoth, Outcome::kAbort}, Forgotten{},
+       "Over(Ended(unconfirmed)), Send(Failing([])), "
+       "!Unvouched(0), !Unvouched(1), !Ended(unconfirmed)"},
+  }));
+}
+
+TEST(DestinationCommit, WhenEtcdHasForgottenIt) {
+  using namespace destination_commit;
+  EXPECT_EQ("", failures<State>({
+      {Open{}, Forgotten{}, "!GiveUp(aborted)"},
+      {Listing{kBothKept, kBoth}, Forgotten{},
+       "Over(Ended(aborted)), !Unvouched(1), !Ended(aborted)", {}, {kA}},
+  }));
+}
+
 TEST(SourceCommit, Deciding) {
   using namespace source_commit;
   const InDoubt in_doubt{kBothKept, kBoth};
@@ -61,7 +80,11 @@ TEST(SourceCommit, Deciding) {
       {in_doubt, Abort{"", 0}, won},
       {aborting, Abort{}, kAborted, kTroubled},
       {aborting, Declined{0}, kAborted, kTroubled},
-      {conceding, Abort{}, ""},
+      {aborting, Tick{}, ""},
+      {aborting, Tick{}, describe(conceding), {}, {kA}},
+      {aborting, Tick{}, describe(conceding), {}, {kA, kB}},
+      {aborting, Tick{}, "", {.never_gave_leave = true}, {kA}},
+      {conceding, Abort{}, "HangUp"},
       {conceding, Declined{0}, ""},
       {aborting, Decided{0, Outcome::kAbort}, kAborted},
       {conceding, Decided{0, Outcome::kAbort}, kAborted},
@@ -80,7 +103,7 @@ TEST(SourceCommit, Attempts) {
       {retracting, retracted, "Open(Progress(0 0 [] [] 1)" + go_home},
       {retracting, retracted, kAborted, kTroubled},
       {retracting, Declined{0}, "Abandoning(Progress(0 0 [] []) Round(0 [0 1]) 10000ms" + go_home},
-      {retracting, Declined{0}, kAborted, {.peer_retries = Retries::kRounds}},
+      {retracting, Declined{0}, kAborted, kTroubled},
       {Abandoning{{}, kBoth}, retracted, "Open(Progress(0 0 [] [] 1))"},
       {Abandoning{{}, kBoth}, Decided{0, Outcome::kAbort}, kAborted},
       {Open{{.audited = {kB}, .attempt = 1}}, Audited{kA},
@@ -92,7 +115,6 @@ TEST(SourceCommit, Attempts) {
   };
   EXPECT_TRUE(retries({}));
   EXPECT_FALSE(retries(kTroubled));
-  EXPECT_FALSE(retries({.peer_retries = Retries::kRounds}));
 }
 
 TEST(SourceCommit, OnlyAWordFreesACopy) {
@@ -107,7 +129,8 @@ TEST(SourceCommit, OnlyAWordFreesACopy) {
        "Unconfirmed(Progress(0 1 [] [1]) Round(0 [0 1]) - no), NoteCommit(1), !Moved(0)"},
       {unconfirmed, Tick{}, ""},
       {unconfirmed, Tick{}, "Unconfirmed" + kKeepsBoth + " - no)", {.peer_failing = true}},
-      {unconfirmed, Abort{}, ""},
+      {unconfirmed, Abort{}, "HangUp"},
+      {unconfirmed, Abort{"", 0}, ""},
       {Unconfirmed{kBothKept, kBoth, at(10s)}, Tick{}, "Unconfirmed" + kKeepsBoth + " - no)"},
 
       {unconfirmed, Listed{0, {kA, kB}}, describe(waiting) + ", " + settled},
@@ -179,8 +202,6 @@ TEST(SourceCommit, Rounds) {
       {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort},
        "Open(Progress(1 0 [] [])), !Unenrolled(0)"},
       {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort}, kAborted, kTroubled},
-      {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort}, kAborted,
-       {.peer_retries = Retries::kNone}},
       {InDoubt{{2}, {2, {kB}}}, Declined{1}, ""},
       {Deciding{{2}, {2, {kB}}}, Decided{1, Outcome::kAbort}, ""},
   }, {.commit_each = true}));
@@ -198,6 +219,7 @@ TEST(SourceCommit, Requests) {
   EXPECT_EQ(asks(Abandoning{{}, kFirst}), "Abandon(Round(1 [0]))");
   EXPECT_EQ(asks(InDoubt{{}, kFirst}), "-");
   EXPECT_EQ(asks(Deciding{{}, kFirst, Outcome::kAbort}), "Decide(Round(1 [0]) abort no)");
+  EXPECT_EQ(asks(Deciding{kBothKept, kBoth, Outcome::kAbort}, {kA}), "Read(Round(0 [0 1]))");
   EXPECT_EQ(asks(Deciding{{}, kFirst}), "Read(Round(1 [0]))");
   EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth, at(1s)}), "Read(Round(0 [0 1]))");
   EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth}), "List(Round(0 [0 1]) [])");
@@ -222,6 +244,7 @@ TEST(DestinationCommit, TakingLeave) {
       {Open{{.audited = {kA}}}, Leave{{0, {kA}}}, "Send(Declined(0))"},
       {Open{{2, 0, {kA}}}, Leave{kFirst}, "Send(Declined(1))"},
       {Open{}, Leave{{1, {}}}, "Send(Declined(1))"},
+      {Open{}, Word{0, {kB}}, "!GiveUp(aborted)"},
       {Open{{1, 1}}, Leave{kFirst}, ""},
       {Open{}, GiveUp{}, kAborted},
 
@@ -236,7 +259,7 @@ TEST(DestinationCommit, TakingLeave) {
 TEST(DestinationCommit, Proposing) {
   using namespace destination_commit;
   const Proposing proposing{kBothKept, kBoth};
-  const std::string listing = "Listing" + kKeepsBoth + "), NoteCommit(0), NoteCommit(1)";
+  const std::string listing = "Listing" + kKeepsBoth + "), NoteCommit(0), NoteCommit(1), Call(0), Call(1), !Called([0 1])";
   EXPECT_EQ("", failures<State>({
       {proposing, GiveUp{}, "Send(Failing([]))", kTroubled},
       {proposing, Reconnected{}, "Send(Failing([]))", kTroubled},
@@ -259,12 +282,12 @@ TEST(DestinationCommit, OnlyAWordEndsACopy) {
   const Listing listing{kBothKept, kBoth};
   const std::string none = "!Settled(Round(0 [0 1]) [] []), !Ended(aborted)";
   EXPECT_EQ("", failures<State>({
-      {listing, Listed{0, {kA, kB}, {kB}},
+      {Checking{kBothKept, kBoth, Listed{0, {kA, kB}, {kB}}}, Answered{},
        "Over(Ended(committed)), !Deleted(1), !Moved(0), !Settled(Round(0 [0 1]) [0 1] []), "
        "!Ended(committed)"},
       {listing, Listed{0, {kA, kB}},
        "Over(Ended(aborted)), !Moved(0), !Settled(Round(0 [0 1]) [0] [1]), !Ended(aborted)", kAlone, {kB}},
-      {Listing{{1, 0, {}, {kA}}, kFirst}, Listed{1, {kA}},
+      {Checking{{1, 0, {}, {kA}}, kFirst, Listed{1, {kA}}}, Answered{},
        "Open(Progress(1 1 [] [])), !Moved(0), !Settled(Round(1 [0]) [0] [])"},
 
       {listing, Listed{}, "Over(Ended(aborted)), !Unvouched(0), !Unvouched(1), " + none},
@@ -282,12 +305,22 @@ TEST(DestinationCommit, AListThatNamesAFailedGuestIsWithdrawn) {
   const Listing listing{kBothKept, kBoth};
   const Withdrawing withdrawing{kBothKept, kBoth};
   const Listed listed{0, {kA, kB}};
+  const Checking checking{kBothKept, kBoth, listed};
+  const Facts awaits_b{.signs = {.unanswered = {kB}}};
+  const std::string moved = "Over(Ended(committed)), !Moved(0), !Moved(1), "
+                            "!Settled(Round(0 [0 1]) [0 1] []), !Ended(committed)";
   const std::string parted =
       "Over(Ended(aborted)), !Moved(0), !Settled(Round(0 [0 1]) [0] [1]), !Ended(aborted)";
   EXPECT_EQ("", failures<State>({
-      {listing, listed, describe(withdrawing) + ", !Died(1)", {}, {kB}},
-      {listing, Listed{.arrivals = {kA, kB}, .silent = {kB}}, describe(withdrawing) + ", !Overdue(1)"},
-      {listing, listed, parted, {.peer_allows_withdrawal = false}, {kB}},
+      {listing, listed, describe(checking) + ", Call(0), Call(1), !Called([0 1])"},
+      {checking, Answered{{kA}}, "", awaits_b},
+      {checking, Tick{}, "", awaits_b},
+      {checking, Answered{{kB}}, moved},
+      {checking, LinkLost{}, moved, {.link = link::Suspended{}, .signs = {{kB}, {kB}}}},
+      {checking, Answered{{kA}}, describe(withdrawing) + ", !Died(1)", {}, {kB}},
+      {checking, Tick{}, describe(withdrawing) + ", !Died(1)", awaits_b, {kB}},
+      {checking, Silent{{kB}}, describe(withdrawing) + ", !Overdue(1)", {.signs = {{kB}, {kB}}}},
+      {listing, listed, parted, {.link = link::Over{}}, {kB}},
       {listing, Listed{0, {kB}},
        "Over(Ended(aborted)), !Settled(Round(0 [0 1]) [] [1]), !Ended(aborted)", {}, {kA, kB}},
       {withdrawing, GiveUp{}, "Send(Failing([1]))", kTroubled, {kB}},
@@ -306,6 +339,15 @@ TEST(DestinationCommit, Requests) {
   EXPECT_EQ(asks(listing), "List(Round(0 [0 1]) [0 1])");
   EXPECT_EQ(asks(listing, {kA}), "Read(Round(0 [0 1]))");
   EXPECT_EQ(asks(listing, {kA}, kSuspended), "List(Round(0 [0 1]) [1])");
+  EXPECT_EQ(asks(listing, {kA}, {.link = link::Suspended{.in_touch_until = at(11s)}}),
+            "Read(Round(0 [0 1]))");
+
+  const Signs awaits_b{.unanswered = {kB}};
+  EXPECT_EQ(asks(listing, {}, {.signs = awaits_b}), "-");
+  EXPECT_EQ(asks(listing, {}, {.trouble = GiveUp{}, .signs = awaits_b}), "Read(Round(0 [0 1]))");
+  EXPECT_EQ(asks(listing, {}, {.link = link::Suspended{}, .signs = awaits_b}),
+            "List(Round(0 [0 1]) [0 1])");
+  EXPECT_EQ(asks(Checking{kBothKept, kBoth}), "-");
 }
 
 // clang-format on

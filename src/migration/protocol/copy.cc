@@ -41,7 +41,27 @@ Next on(Copying state, const In<RegistryAway, ProbeWanted> auto&, Turn&) {
   return state;
 }
 
+// The lease shows only that the control lane works, and a guest that does not run waits for no page
+// or receipt that could be overdue. So such guests come home when nothing brings their commit
+// nearer. A link that is merely very slow looks the same, and must not be tried for ever.
+Next on(Copying state, Stranded stranded, Turn& turn) {
+  constexpr int kMostStalls = 3;
+  const bool same_stall = state.suspect_until == turn.now + kSilenceLimit;
+  if (!same_stall && state.stalls == kMostStalls) return kStay;
+  if (!same_stall) ++state.stalls;
+  state.suspect_until = turn.now + kSilenceLimit;
+  turn.raise(Wanted{stranded.guest});
+  return state;
+}
+
+Next on(Copying state, Reconnected, Turn&) {
+  state.stalls = 0;
+  state.suspect_until = {};
+  return state;
+}
+
 Next on(Copying state, Reachable, Turn& turn) {
+  if (turn.facts.peer_lacks_registry) return kStay;
   state.awaits_registry = false;
   state.registry_seen_at = turn.now;
   return state;

@@ -52,6 +52,8 @@ struct Copying {  // Handovers, the audit and the rounds included.
   bool awaits_registry = false;  // Until that has answered, there is no point in a handover.
   std::optional<Instant> registry_seen_at;
   std::optional<Headway> headway;
+  int stalls = 0;            // How often this link has seemed to stall.
+  Instant suspect_until{};   // By then one that has stalled for good is lost.
 };
 struct Freeing { Instant until; };
 struct Closing { Instant until; };  // The peer's last word says that it is clean.

@@ -45,10 +45,8 @@ struct Round {
   uint16_t attempt = 0;  // How often the whole group's leave has been retracted before.
 };
 
-// What a destination can go on after. One of an earlier version knows less.
-enum class Retries { kNone, kRounds, kGroupsToo };
-
-enum class Verdict { kAborted, kRefused, kFits, kCommitted };
+// It is unconfirmed if an operator has ended the wait for the destination's word.
+enum class Verdict { kAborted, kRefused, kFits, kCommitted, kUnconfirmed };
 
 // clang-format off
 
@@ -95,24 +93,24 @@ using Request = std::variant<
 
 struct Reachable {};
 struct Recorded { uint32_t round; };
-// An `abort` that nobody entitled has signed stands, but may be a forgery. If the leave has only
-// been `retracted`, that is the `abort` of this attempt, and the round has no outcome yet.
-struct Decided { uint32_t round; Outcome outcome; bool suspect = false; bool retracted = false; };
+// If the leave has only been `retracted`, that is the `abort` of this attempt, and the round has no
+// outcome yet.
+struct Decided { uint32_t round; Outcome outcome; bool retracted = false; };
 // Those that are gone have since been deleted, revived or moved on, each at an operator's order.
-// Those that are missing look the same in etcd, but there is no signature to prove it.
-// The destination adds those whose processes it has woken in vain since.
-struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; Guests missing; Guests silent; bool sealed = false; };
+struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; bool sealed = false; };
 struct Withdrawn { uint32_t round; Guests gone; };  // The list is to be written anew.
-// One that has no new epoch is gone, unless it is missing.
-struct TakenBack { uint32_t round; Guests guests; std::map<GuestIndex, Epoch> epochs; Guests missing; };
+// One that has no new epoch is gone.
+struct TakenBack { uint32_t round; Guests guests; std::map<GuestIndex, Epoch> epochs; };
 struct Vouched { uint32_t round; };
+struct Forgotten {};                       // In place of any answer: etcd has lost the migration.
 
 // What happens on this host.
 struct Tick { Duration lease{}; };         // On the destination, with the lease that the path needs.
 struct GiveUp { std::string reason; Verdict verdict = Verdict::kAborted; };
 struct Cancelled {};                       // An operator will wait no longer for the peer.
 // It was reset, or else it fell silent. The verdict is for when no other link comes.
-struct LinkLost { std::string reason; bool reset = false; Verdict verdict = Verdict::kAborted; };
+struct LinkLost { std::string reason; bool reset = false; Verdict verdict = Verdict::kAborted; Instant heard_at{}; };
+struct DialFailed { std::string reason; };  // For another cause than silence.
 struct Reconnected {};                     // To the same peer, with what it had.
 struct Proven {};                          // This link has carried pages, or lasted, or need not.
 struct StallLimit { Duration max_stall; };  // The operator's.
@@ -121,9 +119,8 @@ struct StallLimit { Duration max_stall; };  // The operator's.
 struct Remaining { int64_t left; std::string obstacle; };
 struct Excused {};
 struct ProbeWanted {};                     // A guest is due that would have no loan.
-// The offer has been sent, or has come. A source of an earlier version knows of no withdrawal.
-struct Offered { bool allows_withdrawal = true; };
-struct Admitted { Retries peer_retries = Retries::kGroupsToo; };
+struct Offered {};                         // The offer has been sent, or has come.
+struct Admitted {};
 struct Built {};                           // The destination has every page table and process.
 struct Freed {};                           // The frames of the guests that have moved.
 struct Booted { GuestIndex guest; };       // An arriving guest has a process.
@@ -138,12 +135,23 @@ struct Rejected { GuestIndex guest; };     // The source cannot apply its checkp
 struct Overdue { GuestIndex guest; };      // For a whole lease it has had no page or receipt, or no life.
 struct Audited { GuestIndex guest; };      // It has passed, as far as this end can tell.
 struct Died { GuestIndex guest; };
+// On the destination, these are now the guests whose processes have shown no life for a lease.
+// Heartbeats tell the source.
+struct Silent { Guests guests; };
+struct Answered { Guests guests; };        // Each has shown life since its last Call.
+// The source has said that it has this silent guest alive, which is fresh news until then.
+struct Held { GuestIndex guest; Instant until; Duration silent_for; };
+struct PeerRegistry { bool away; };        // As the destination's heartbeats say.
+// On a short path, an audit is due and for a whole lease nothing has brought it nearer.
+struct Stalled {};
 
 // What one machine tells the others.
 struct Enrolled { GuestIndex guest; };     // It has leave to commit.
 struct Unenrolled { GuestIndex guest; };   // That leave is void, or it has been taken back.
 struct LoanEnded { GuestIndex guest; };    // Its audit is void.
 struct RegistryAway {};
+struct Called { Guests guests; };
+struct Stranded { GuestIndex guest; };     // It stands still for a commit that has stalled.
 struct Moved { GuestIndex guest; };        // It is the destination's for good.
 struct Deleted { GuestIndex guest; };      // An operator deleted it on the way.
 struct Unvouched { GuestIndex guest; };    // It is the peer's, which has not said that it has it.
@@ -152,15 +160,18 @@ struct Ended { Verdict verdict; std::string reason; };  // No more guests will m
 
 using Event = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort,
-    Reachable, Recorded, Decided, Listed, Withdrawn, TakenBack, Vouched,
+    Reachable, Recorded, Decided, Listed, Withdrawn, TakenBack, Vouched, Forgotten,
     Tick, GiveUp, Cancelled, LinkLost, Reconnected, Proven, StallLimit, Remaining, Excused,
     ProbeWanted, Offered, Admitted, Built, Freed,
     Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited, Died,
-    Enrolled, Unenrolled, LoanEnded, RegistryAway, Moved, Deleted, Unvouched, Settled, Ended>;
+    DialFailed, Silent, Answered, Held, PeerRegistry, Stalled,
+    Enrolled, Unenrolled, LoanEnded, RegistryAway, Called, Stranded, Moved, Deleted, Unvouched,
+    Settled, Ended>;
 
 // Effects. They must be carried out in order: what a successor needs to know is noted beside a
 // guest before anything is done that depends on it.
 struct Send { PeerMessage message; };
+struct HangUp {};                          // The peer is no longer listened to, or spoken to.
 struct Pause { GuestIndex guest; };        // Answered by Paused.
 struct Destroy { GuestIndex guest; };      // Answered by Paused, once it can execute no more.
 struct Quarantine { GuestIndex guest; };   // Keep it stopped, for an operator. Answered likewise.
@@ -177,6 +188,8 @@ struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged; send t
 struct Resend { GuestIndex guest; };       // The pages that came with the Returned.
 struct NoteEpoch { GuestIndex guest; Epoch epoch; };
 struct RunAhead { GuestIndex guest; };     // It executes here, though its round is not settled.
+// If it is still in quarantine, it is a resident again, in this epoch.
+struct Reinstate { GuestIndex guest; Epoch epoch; };
 struct Retire { GuestIndex guest; };       // Free this copy, and go on sending its clients on.
 
 // The destination's.
@@ -191,12 +204,14 @@ struct SendHome { GuestIndex guest; };               // Its clients. The source 
 // Release no more of its output, and list the pages that the source may lack, for each Returned to
 // carry. Send its clients home as soon as the source cannot be sending them here.
 struct RollBack { GuestIndex guest; };
+struct Call { GuestIndex guest; };         // Wake its process. Answered by Answered, if that runs.
+struct Kill { GuestIndex guest; };         // Its process. Answered by Died.
 
 using Effect = std::variant<
-    Send, Pause, Destroy, Resume, NoteRound, NoteCommit, Quarantine, Discard,
-    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, RunAhead, Retire,
+    Send, HangUp, Pause, Destroy, Resume, NoteRound, NoteCommit, Quarantine, Discard,
+    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, RunAhead, Reinstate, Retire,
     Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, SendHome,
-    RollBack>;
+    RollBack, Call, Kill>;
 
 // clang-format on
 

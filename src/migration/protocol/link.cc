@@ -10,12 +10,17 @@ using Next = std::optional<State>;
 
 Next on(const auto&, const auto&, Turn&) { return kStay; }
 
+std::optional<Instant> if_ahead(std::optional<Instant> deadline, const Turn& turn) {
+  return deadline > turn.now ? deadline : std::nullopt;
+}
+
 // Even if the migration will not wait, a round that is in doubt has use for a new link.
 Next on(Up state, const LinkLost& lost, Turn& turn) {
   if (turn.terms.resume_within == 0s) turn.raise(GiveUp{lost.reason, lost.verdict});
   return Suspended{state.give_up_at.value_or(turn.now + turn.terms.resume_within), lost,
                    state.give_up_at.has_value(),
-                   lost.reset ? std::optional(turn.now + kSilenceLimit) : std::nullopt};
+                   lost.reset ? std::optional(turn.now + kSilenceLimit) : std::nullopt,
+                   if_ahead(lost.heard_at + kSilenceLimit, turn)};
 }
 
 // A new connection has come up, and has not carried so much as its greeting.
@@ -24,19 +29,27 @@ Next on(Suspended state, const LinkLost&, Turn&) {
   return state;
 }
 
+Next on(Suspended state, const DialFailed& failed, Turn&) {
+  state.dial_failure = failed.reason;
+  return state;
+}
+
+std::string hint(const Suspended& state) {
+  if (state.unproven) {
+    return "; it connects but carries nothing, so check the path's MTU, that its round trip is "
+           "under a second, and that neither agent is frozen";
+  }
+  return state.dial_failure.empty() ? "" : "; the last attempt failed: " + state.dial_failure;
+}
+
 Next on(Suspended state, Tick, Turn& turn) {
   if (turn.now >= state.give_up_at && !turn.facts.trouble) {
-    turn.raise(
-        GiveUp{fmt::format("{}, and it did not come back within {}{}", state.cause.reason,
-                           format_duration(turn.terms.resume_within),
-                           state.unproven ? "; it connects but carries nothing, so check the "
-                                            "path's MTU, that its round trip is under a second, "
-                                            "and that neither agent is frozen"
-                                          : ""),
-               state.cause.verdict});
+    turn.raise(GiveUp{fmt::format("{}, and it did not come back within {}{}", state.cause.reason,
+                                  format_duration(turn.terms.resume_within), hint(state)),
+                      state.cause.verdict});
   }
-  if (turn.now < state.reset_excused_until.value_or(kNever)) return kStay;
-  state.reset_excused_until.reset();
+  state.reset_excused_until = if_ahead(state.reset_excused_until, turn);
+  state.in_touch_until = if_ahead(state.in_touch_until, turn);
   return state;
 }
 
@@ -54,6 +67,7 @@ Next on(const auto&, const Failing& failing, Turn& turn) {
 
 // In place of Resumed: the migration is over there, or unknown.
 Next on(const Suspended&, const Failing& failing, Turn& turn) {
+  turn.order(HangUp{});
   turn.raise(GiveUp{failing.reason});
   return Over{};
 }

@@ -9,14 +9,18 @@ namespace {
 
 TEST(LinkState, Rules) {
   EXPECT_EQ("", failures<State>({
-      {Up{}, LinkLost{}, "Suspended(40000ms LinkLost(no aborted) no -)"},
-      {Up{}, LinkLost{.reset = true}, "Suspended(40000ms LinkLost(yes aborted) no 13000ms)"},
+      {Up{}, LinkLost{}, "Suspended(40000ms LinkLost(no aborted 0ms) no - -)"},
+      {Up{}, LinkLost{.reset = true}, "Suspended(40000ms LinkLost(yes aborted 0ms) no 13000ms -)"},
       {Suspended{at(20s), {.reset = true}, false, at(11s)}, Tick{}, ""},
       {Suspended{at(20s), {.reset = true}, false, at(10s)}, Tick{},
-       "Suspended(20000ms LinkLost(yes aborted) no -)"},
-      {Suspended{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no aborted) yes -)"},
+       "Suspended(20000ms LinkLost(yes aborted 0ms) no - -)"},
+      {Suspended{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no aborted 0ms) yes - -)"},
       {Suspended{at(11s)}, Reconnected{}, "Up(11000ms)"},
-      {Up{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no aborted) yes -)"},
+      {Up{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no aborted 0ms) yes - -)"},
+      {Up{}, LinkLost{.heard_at = at(9s)}, "Suspended(40000ms LinkLost(no aborted 9000ms) no - 12000ms)"},
+      {Up{}, LinkLost{.heard_at = at(7s)}, "Suspended(40000ms LinkLost(no aborted 7000ms) no - -)"},
+      {Suspended{.give_up_at = at(20s), .in_touch_until = at(10s)}, Tick{},
+       "Suspended(20000ms LinkLost(no aborted 0ms) no - -)"},
       {Up{at(11s)}, Proven{}, "Up(-)"},
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms), !GiveUp(aborted)"},
       {Over{}, Reconnected{}, ""},
@@ -30,13 +34,13 @@ TEST(LinkState, Rules) {
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms)", kTroubled},
 
       {Up{}, Failing{}, "!GiveUp(aborted)"},
-      {Suspended{at(11s)}, Failing{}, "Over(no), !GiveUp(aborted)"},
+      {Suspended{at(11s)}, Failing{}, "Over(no), HangUp, !GiveUp(aborted)"},
       {Up{}, Abort{}, "Over(yes), !GiveUp(aborted)"},
       {Up{}, Ended{}, ""},
       {Suspended{at(11s)}, Ended{}, "Over(no)"},
   }, {.resume_within = 30s}));
   EXPECT_EQ("", failures<State>({
-      {Up{}, LinkLost{}, "Suspended(10000ms LinkLost(no aborted) no -), !GiveUp(aborted)"},
+      {Up{}, LinkLost{}, "Suspended(10000ms LinkLost(no aborted 0ms) no - -), !GiveUp(aborted)"},
   }, {.resume_within = 0s}));
 }
 
@@ -51,6 +55,15 @@ TEST(LinkState, OnlyThePeerThatHasBeenThereAllAlongIsHeard) {
     EXPECT_EQ(describe(admit(state, Returned{})), "-");
     EXPECT_EQ(describe(admit(state, Word{})), "Word(0 [] [])");
   }
+}
+
+TEST(LinkState, SaysWhyItDidNotComeBack) {
+  const Terms terms;
+  const auto look = all_but({});
+  Turn turn{terms, kSuspended, at(10s), look};
+  const State state = react(Suspended{at(10s)}, DialFailed{"its certificate has expired"}, turn).value();
+  react(state, Tick{}, turn);
+  EXPECT_TRUE(std::get<GiveUp>(turn.raised.at(0)).reason.ends_with("its certificate has expired"));
 }
 
 TEST(LinkState, AsksAfterThePeerOnlyWhileItIsSuspended) {

@@ -33,6 +33,7 @@ Instant resume(GuestIndex guest, Turn& turn) {
 // Trouble cannot end a migration while an earlier round is in doubt, but nobody sets out after it.
 Next on(Home state, Due due, GuestIndex guest, Turn& turn) {
   if (turn.now < state.rests_until || turn.facts.trouble) return kStay;
+  if (contains(turn.facts.signs.silent, guest)) return kStay;
   turn.order(Pause{guest});
   return Pausing{state.loans + 1, due.on_loan, turn.now + kStuckLimit};
 }
@@ -132,9 +133,21 @@ State recall(const Lent& state, bool gently, GuestIndex guest, Turn& turn) {
                    gently ? std::optional(state.checkpoint) : std::nullopt};
 }
 
+// One that has died here has no home to come to, and may yet commit.
 Next on(const Lent& state, const In<Wanted, RegistryAway> auto&, GuestIndex guest, Turn& turn) {
-  if (state.has_leave) return kStay;
+  if (state.has_leave || turn.look(guest) == Holding::kNothing) return kStay;
   return recall(state, /*gently=*/!state.standing_until, guest, turn);
+}
+
+// The destination cannot return a guest that was stopped in the middle of a step.
+Next on(const In<Pausing, Lent> auto& state, const Silent& silent, GuestIndex guest, Turn& turn) {
+  if (!contains(silent.guests, guest)) return kStay;
+  return on(state, Wanted{guest}, guest, turn);
+}
+
+Next on(const Lent& state, Stalled, GuestIndex guest, Turn& turn) {
+  if (state.standing_until && !state.has_leave) turn.raise(Stranded{guest});
+  return kStay;
 }
 
 Next on(const Lent& state, const In<LinkLost, GiveUp> auto&, GuestIndex guest, Turn& turn) {
@@ -352,6 +365,18 @@ Next on(const S& state, const E&, GuestIndex guest, Turn& turn) {
     turn.give_up("VM {} stood still on {} for a whole lease, while its commit waited",
                  turn.terms.name(guest), turn.terms.destination);
   }
+  return kStay;
+}
+
+// A copy that is only stopped might yet be taken over, so the source cannot run its own until etcd
+// has spoken. If that takes too long, the source's fresh word that it has the guest lets this one
+// be ended. It has then died, as any may at any moment.
+Next on(const Borrowed& state, Held held, GuestIndex guest, Turn& turn) {
+  if (!state.has_leave || turn.now > held.until || held.silent_for <= kRegistryWait ||
+      turn.look(guest) != Holding::kRunnable)
+    return kStay;
+  turn.order(Kill{guest});
+  turn.raise(Overdue{guest});
   return kStay;
 }
 

@@ -91,6 +91,7 @@ TEST(SourceLoan, TheWayHome) {
   const std::string taken = "Reconciling(2 10200ms), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)";
   EXPECT_EQ("", failures<State>({
       {lent, Wanted{kA}, asked, kLeased},
+      {lent, Wanted{kA}, "", kLeased, {kA}},
       {lent, RegistryAway{}, asked, kLeased},
       {Lent{2, false, 0, at(11s)}, Wanted{kA}, taken, kLeased},
       {lent, LinkLost{}, told, kLeased},
@@ -254,6 +255,34 @@ TEST(DestinationLoan, TheWaysOut) {
       {Stopping{2}, Recall{kA, 3}, "Stopping(3)"},
       {Stopping{2}, Paused{kA}, "Dropped, Send(Returned(0 2))"},
       {Stopping{0}, Paused{kA}, "Dropped"},
+  }));
+}
+
+TEST(SourceLoan, AGuestThatIsSilentThereIsNotLent) {
+  using namespace source_loan;
+  const Facts silent{.signs = {.silent = {kA}}};
+  EXPECT_EQ("", failures<State>({
+      {Home{}, Due{kA}, "", silent},
+      {Pausing{1}, Silent{{kA}}, "Home(0 10200ms), Resume(0)"},
+      {Lent{1}, Silent{{kA}}, "Reconciling(1 10200ms), Send(Recall(0 1 yes)), Resume(0), !LoanEnded(0)"},
+      {Lent{1}, Silent{{kB}}, ""},
+      {Lent{1, true}, Silent{{kA}}, ""},
+      {Lent{.standing_until = at(12s)}, Stalled{}, "!Stranded(0)"},
+      {Lent{.has_leave = true, .standing_until = at(12s)}, Stalled{}, ""},
+      {Lent{1}, Stalled{}, ""},
+  }));
+}
+
+TEST(DestinationLoan, ASilentCopyIsKilledOnlyOnTheSourcesFreshWord) {
+  using namespace destination_loan;
+  const Borrowed with_leave{.has_leave = true};
+  EXPECT_EQ("", failures<State>({
+      {with_leave, Held{kA, at(10s), 3s}, "Kill(0), !Overdue(0)"},
+      {with_leave, Held{kA, at(9s), 3s}, ""},
+      {with_leave, Held{kA, at(10s), 2s}, ""},
+      {with_leave, Held{kA, at(10s), 3s}, "", {}, {kA}},
+      {Borrowed{}, Held{kA, at(10s), 3s}, ""},
+      {Resident{}, Held{kA, at(10s), 3s}, ""},
   }));
 }
 

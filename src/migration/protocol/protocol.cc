@@ -21,6 +21,14 @@ Guests dead_named_by(const Event& event) {
   return {};
 }
 
+void note(const Event& event, Signs& signs) {
+  if (const auto* silent = std::get_if<Silent>(&event)) signs.silent = silent->guests;
+  if (const auto* called = std::get_if<Called>(&event))
+    signs.unanswered = with(std::move(signs.unanswered), called->guests);
+  if (const auto* answered = std::get_if<Answered>(&event))
+    signs.unanswered = without(std::move(signs.unanswered), answered->guests);
+}
+
 void note(const Event& event, Facts& facts, Instant now) {
   if (const auto* renew = std::get_if<Renew>(&event); renew != nullptr && granted(*renew) > 0s)
     facts.lease_end = std::max(facts.lease_end, now + granted(*renew) + kLeaseSlack);
@@ -29,10 +37,9 @@ void note(const Event& event, Facts& facts, Instant now) {
   facts.peer_failing |= is<Failing>(event);
   facts.dead_there = with(std::move(facts.dead_there), dead_named_by(event));
   if (const auto* limit = std::get_if<StallLimit>(&event)) facts.max_stall = limit->max_stall;
-  if (const auto* admitted = std::get_if<Admitted>(&event))
-    facts.peer_retries = admitted->peer_retries;
-  if (const auto* offered = std::get_if<Offered>(&event))
-    facts.peer_allows_withdrawal = offered->allows_withdrawal;
+  if (const auto* peers = std::get_if<PeerRegistry>(&event))
+    facts.peer_lacks_registry = peers->away;
+  note(event, facts.signs);
   if (facts.trouble) return;
   if (const auto* give_up = std::get_if<GiveUp>(&event)) facts.trouble = *give_up;
   if (const auto* last_word = std::get_if<Abort>(&event)) facts.trouble = GiveUp{last_word->reason};
@@ -104,9 +111,19 @@ Readiness readiness_for_handover(const SourceProtocol& source, Instant now) {
   if (copying == nullptr || !copying->granting || copying->awaits_registry || facts.trouble ||
       facts.lease_end - now < kShortestLease)
     return Readiness::kNone;
+  if (now < copying->suspect_until) return Readiness::kOnlyForLoans;
   const bool just_seen =
       copying->registry_seen_at && now - *copying->registry_seen_at < kRegistryWait / 4;
   return just_seen ? Readiness::kForAny : Readiness::kForLoans;
+}
+
+Guests silent_guests_held(const SourceProtocol& source, Look look) {
+  Guests held = source.state().facts.signs.silent;
+  std::erase_if(held, [&](GuestIndex guest) {
+    const auto* const lent = std::get_if<source_loan::Lent>(&source.loan(guest));
+    return lent == nullptr || !lent->has_leave;
+  });
+  return runnable(std::move(held), look);
 }
 
 std::optional<Abort> last_word_of(const DestinationProtocol& destination) {
@@ -124,6 +141,7 @@ SourceProtocol recover_source(const Terms& terms, const Guests& kept, const Gues
   for (const GuestIndex guest : ahead) loans.at(raw(guest)) = source_loan::Ahead{};
   Facts facts = after_restart(terms.source, now + kLeaseWait);
   facts.dead_there = ahead;
+  facts.never_gave_leave = !leave;
   source_commit::Deciding commit =
       source_commit::decide({.kept = kept}, {0, terms.all_guests(), attempt}, look);
   if (!leave) commit.proposal = Outcome::kAbort;

@@ -71,9 +71,14 @@ using DestinationProtocol =
     Protocol<destination_copy::State, destination_loan::State, destination_commit::State>;
 
 // Whether a guest that is handed over now would find a lease, and a way to commit. One without a
-// loan stands still until then, so etcd must have answered just now.
-enum class Readiness { kNone, kForLoans, kForAny };
+// loan stands still until then, so etcd must have answered just now: a ProbeWanted turns
+// kForLoans into kForAny. Nothing but time helps while the link seems to have stalled.
+enum class Readiness { kNone, kOnlyForLoans, kForLoans, kForAny };
 Readiness readiness_for_handover(const SourceProtocol& source, Instant now);
+
+// What the source says in each heartbeat: it has these alive, so the destination may end its
+// copies, which have leave and show no life.
+Guests silent_guests_held(const SourceProtocol& source, Look look);
 
 // What a destination that has aborted says to a source that dials again. Only the one that took the
 // offer may say it.

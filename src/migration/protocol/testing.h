@@ -32,6 +32,7 @@ concept Struct = std::is_aggregate_v<T> && !std::ranges::range<T>;
 template <Struct T>
 void for_each_field(const T& value, auto visit) {
   constexpr size_t kFields = [] {
+    if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}, {}, {}}; }) return 9;
     if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}, {}}; }) return 8;
     if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}}; }) return 7;
     if constexpr (requires { T{{}, {}, {}, {}, {}, {}}; }) return 6;
@@ -66,6 +67,9 @@ void for_each_field(const T& value, auto visit) {
   } else if constexpr (kFields == 8) {
     const auto& [a, b, c, d, e, f, g, h] = value;
     visit_all(a, b, c, d, e, f, g, h);
+  } else if constexpr (kFields == 9) {
+    const auto& [a, b, c, d, e, f, g, h, i] = value;
+    visit_all(a, b, c, d, e, f, g, h, i);
   }
 }
 
@@ -95,7 +99,7 @@ std::string describe(const T& value) {
   } else if constexpr (std::same_as<T, Outcome>) {
     return value == Outcome::kCommit ? "commit" : "abort";
   } else if constexpr (std::same_as<T, Verdict>) {
-    return std::array{"aborted", "refused", "fits", "committed"}.at(raw(value));
+    return std::array{"aborted", "refused", "fits", "committed", "unconfirmed"}.at(raw(value));
   } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
     return std::to_string(static_cast<uint64_t>(value));
   } else if constexpr (Variant<T>) {

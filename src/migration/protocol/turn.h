@@ -46,6 +46,8 @@ struct Suspended {
   bool unproven = false;  // During this wait a new link has come up, and has carried nothing.
   // A peer that lives resets a link too, as it makes another. It has this long to show that.
   std::optional<Instant> reset_excused_until;
+  std::optional<Instant> in_touch_until;  // The peer was heard so lately that it may be dialling.
+  std::string dial_failure;               // The last.
 };
 // The peer has said its last word, or there is to be no new link. The link that brought a last word
 // lingers until it is lost.
@@ -54,6 +56,12 @@ using State = std::variant<Up, Suspended, Over>;
 // clang-format on
 
 }  // namespace link
+
+// What is known of the guests' processes on the destination.
+struct Signs {
+  Guests silent;      // For a whole lease.
+  Guests unanswered;  // On the destination: they have shown no life since they were called.
+};
 
 // What every machine may read.
 struct Facts {
@@ -65,12 +73,20 @@ struct Facts {
   bool peer_failing = false;  // It has said so.
 
   Duration max_stall{};
-  Retries peer_retries = Retries::kGroupsToo;
-  bool peer_allows_withdrawal = true;
   // On the source: the destination has said that its copies of these died before any takeover.
   Guests dead_there;
+  Signs signs;
+  // On the source. It is the destination that has to commit, so etcd counts as away until both can
+  // reach it.
+  bool peer_lacks_registry = false;
+  bool never_gave_leave = false;  // On a source that has restarted. Only `abort` can then win.
 
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }
+  // There is always a moment between two links, but a peer that has gone silent may be dead.
+  bool in_touch() const {
+    const auto* const suspended = std::get_if<link::Suspended>(&link);
+    return peer_present() || (suspended != nullptr && suspended->in_touch_until);
+  }
 };
 
 // What this host has of a guest at this very moment. A process that has been killed is nothing,

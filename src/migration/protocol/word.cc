@@ -1,6 +1,7 @@
 #include "migration/protocol/word.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace caravan::protocol::word {
 namespace {
@@ -46,7 +47,11 @@ Next on(const State& state, const Reconnected&, Turn& turn) {
 
 Next on(const State& state, const Vouched& vouched, Turn&) {
   if (last_round(state) != vouched.round) return kStay;
-  return State{state.last, false, state.dead};
+  return State{state.last, false, state.dead, state.refused};
+}
+
+Next on(const State& state, const Forgotten&, Turn&) {
+  return State{state.last, false, state.dead, state.refused};
 }
 
 void discard(const State& state, uint32_t round, const Guests& guests, Turn& turn) {
@@ -64,7 +69,21 @@ Next on(const State& state, const Listed& listed, Turn& turn) {
   const Guests vouched = listed.peers_word ? listed.peers_word->alive : Guests{};
   discard(state, listed.round, vouched, turn);
   discard(state, listed.round, without(listed.gone, vouched), turn);
-  return kStay;
+  if (last_round(state) != listed.round || !listed.peers_word) return kStay;
+  State next = state;
+  next.refused =
+      among(quarantined(state, turn.look), without(listed.peers_word->refused, listed.gone));
+  return next;
+}
+
+// A cancel has put these in quarantine because the destination may have run the guests. It never
+// has, so the copies are current, and are the only ones.
+Next on(State state, const TakenBack& back, Turn& turn) {
+  if (last_round(state) != back.round) return kStay;
+  for (const GuestIndex guest : among(std::exchange(state.refused, {}), back.guests)) {
+    if (back.epochs.contains(guest)) turn.order(Reinstate{guest, back.epochs.at(guest)});
+  }
+  return state;
 }
 
 Next on(const State& state, const Withdrawn& withdrawn, Turn& turn) {
@@ -92,7 +111,10 @@ Next react(const State& state, const Event& event, Turn& turn) {
 
 std::optional<Request> request(const State& state, Look look) {
   if (state.owed) return Vouch{state.last->round, word_on(*state.last, look)};
-  if (!quarantined(state, look).empty()) return Read{state.last->round};
+  const Guests waiting = quarantined(state, look);
+  if (const Guests back = among(waiting, state.refused); !back.empty())
+    return TakeBack{state.last->round, back};
+  if (!waiting.empty()) return Read{state.last->round};
   return std::nullopt;
 }
 

@@ -52,5 +52,21 @@ TEST(Word, EndsAQuarantine) {
   EXPECT_EQ(orders_on(Word{1, {kB}}), "[]");
 }
 
+TEST(Word, ThatRefusesAGuestLetsItsCopyOutOfQuarantine) {
+  const auto look = [](GuestIndex) { return Holding::kQuarantined; };
+  const Terms terms;
+  Turn turn{terms, kAlone, at(10s), look};
+  State state = react({Settled{kBoth}}, Listed{.peers_word = Word{0, {}, {kB}}}, turn).value();
+  EXPECT_EQ(describe(request(state, look)), "TakeBack(Round(0 [0 1]) [1] [])");
+  EXPECT_EQ(describe(request(state, all_but({kA, kB}))), "-");
+
+  // An operator has deleted it, or revived it elsewhere.
+  EXPECT_EQ(describe(request(react(state, TakenBack{0, {kB}}, turn).value(), look)),
+            "Read(Round(0 [0 1]))");
+  EXPECT_EQ(describe(turn.effects), "[]");
+  state = react(state, TakenBack{0, {kB}, {{kB, Epoch{3}}}}, turn).value();
+  EXPECT_EQ(describe(turn.effects), "[Reinstate(1 3)]");
+}
+
 }  // namespace
 }  // namespace caravan::protocol::word

@@ -10,16 +10,20 @@
 
 namespace caravan {
 
+inline uint32_t memory_pages(const wire::Offer::Guest& guest) {
+  return guest.pages() - guest.disk().pages();
+}
+
 // The VMs that move together.
 class Group : public PerGuest<std::shared_ptr<Vm>> {
  public:
-  static constexpr int kMaxGuests = 1000;
+  static constexpr int kMaxGuests = kMaxMigrating;
 
   using PerGuest::PerGuest;
 
-  // Guests are lent all or none, since the plan and the commit are the whole group's.
+  // Whether any of them can be lent.
   bool lendable() const {
-    return std::ranges::all_of(*this, [](const auto& vm) { return vm->lending() != nullptr; });
+    return std::ranges::any_of(*this, [](const auto& vm) { return vm->lending() != nullptr; });
   }
 
   // These turn a peer's numbers into ones that can be trusted.

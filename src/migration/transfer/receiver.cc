@@ -1,6 +1,7 @@
 #include "migration/transfer/receiver.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/prefault.h"
 #include "base/units.h"
@@ -13,21 +14,37 @@ TemplateIdentity identity_of(const wire::Offer::Template& offered) {
   return {offered.name(), offered.digest(), offered.pages()};
 }
 
+// Frames that the index cannot name would never be shared with their template's others again.
+Status check_room_for_templates(const wire::Offer& offer, FrameStore& store) {
+  const FramesLocked locked(store);
+  const auto is_new = [&](const wire::Offer::Template& offered) {
+    return store.templates().find(identity_of(offered)) == nullptr;
+  };
+  if (std::ranges::count_if(offer.templates(), is_new) <= store.templates().room()) return ok();
+  return error(Code::kResourceExhausted,
+               "the destination would have frames of more than {} templates, which is the most",
+               TemplateIndex::kMaxTemplates);
+}
+
 }  // namespace
 
 uint64_t Receiver::table_entries(const wire::Offer& offer) {
+  constexpr uint32_t kDiskPagesPerEntry = 8;  // They have only bits, until they are written.
   uint64_t entries = offer.share_numbers();
-  for (const wire::Offer::Guest& guest : offer.guests()) entries += guest.pages();
+  for (const wire::Offer::Guest& guest : offer.guests())
+    entries += memory_pages(guest) + guest.disk().pages() / kDiskPagesPerEntry;
   for (const wire::Offer::Template& offered : offer.templates()) entries += offered.pages();
   return entries;
 }
 
 Status Receiver::validate(const wire::Offer& offer, Hypervisor& host) {
-  if (offer.guests().empty() || offer.guests_size() > Group::kMaxGuests) {
+  if ((offer.guests().empty() && !offer.dry_run()) || offer.guests_size() > Group::kMaxGuests) {
     return protocol_error("a group of {} VMs", offer.guests_size());
   }
   for (const wire::Offer::Guest& guest : offer.guests()) {
-    if (guest.pages() > kMaxGuestPages) return protocol_error("a VM of {} pages", guest.pages());
+    if (guest.disk().pages() > std::min(guest.pages(), GuestDisk::kMaxPages) ||
+        guest.disk().written_pages() > guest.disk().pages() || memory_pages(guest) > kMaxGuestPages)
+      return protocol_error("a VM of {} pages", guest.pages());
     if (guest.secret().size() > Provenance::kSecretBytes) return protocol_error("a long secret");
   }
   for (const wire::Offer::Template& offered : offer.templates()) {
@@ -40,6 +57,8 @@ Status Receiver::validate(const wire::Offer& offer, Hypervisor& host) {
   }
   if (!(offer.splits_per_s() >= 0 && offer.splits_per_s() < 1e12))
     return protocol_error("bad growth");
+
+  RETURN_IF_ERROR(check_room_for_templates(offer, host.store()));
 
   // Tables are outside the cap, but they must not dwarf it, however much the guests share and
   // however many groups come.
@@ -72,9 +91,10 @@ Receiver::Receiver(Hypervisor& host, const Group& group, Reservation& reservatio
       to_place_(Bitmap::full(offer_.share_numbers())) {
   pins_.reserve(std::min(offer_.share_numbers(), store_.capacity()));
   for (const wire::Offer::Guest& guest : offer_.guests()) {
-    guests_.emplace_back(guest.pages());
+    guests_.emplace_back(guest.pages(), store_);
     pages_to_map_ += guest.pages();
   }
+  if (mapped_by_kernel()) layout_.emplace(store_, shares_);
 }
 
 wire::Accept Receiver::link() {
@@ -102,11 +122,52 @@ wire::Accept Receiver::link() {
   return accept;
 }
 
+bool Receiver::link(ShareId share, FrameId frame) {
+  if (raw(share) >= to_place_.size() || !to_place_.erase(raw(share))) return false;
+  pins_.add(frame);
+  shares_[share] = store_.identity(frame);
+  arrived_shares_.insert(raw(share));
+  return true;
+}
+
+bool Receiver::mapped_by_kernel() const {
+  return std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
+}
+
+Status Receiver::check_guests() {
+  const uint64_t breaks = layout_ ? count_breaks() : 0;
+  for (const wire::Offer::Guest& guest : offer_.guests()) {
+    const Arrival arrival{guest.boot(), memory_pages(guest), guest.mappings() + breaks};
+    if (const Status fit = host_.backend().check_arrival(host_, arrival); !fit.ok())
+      return error(fit.code(), "VM {}: {}", guest.name(), message_of(fit));
+  }
+  return ok();
+}
+
+// Between the shares and their frames, if they were placed now.
+uint32_t Receiver::count_breaks() {
+  ShareLayout layout = *layout_;
+  Breaks breaks;
+  for (uint32_t share = 0; share < to_place_.size(); host_.environment().yield()) {
+    const FramesLocked locked(store_);
+    for (const uint32_t end = std::min(share + kSliceEntries, to_place_.size()); share < end;
+         ++share) {
+      if (to_place_.contains(share)) {
+        breaks.add(share, raw(layout.frame_for(ShareId{share}).value_or(kZeroFrame)));
+      } else if (const FrameId linked = shares_[ShareId{share}].frame; linked != kZeroFrame) {
+        breaks.add(share, raw(linked));
+      }
+    }
+  }
+  return breaks.count();
+}
+
 Result<bool> Receiver::place_some() {
   const FramesLocked locked(store_);
   std::optional<uint32_t> share = 0;
   for (uint32_t placed = 0; placed < kSliceEntries && (share = to_place_.take(*share)); ++placed) {
-    const std::optional<FrameId> frame = pins_.add_new(reservation_);
+    const std::optional<FrameId> frame =
+        pins_.add_new(reservation_, layout_ ? layout_->frame_for(ShareId{*share}) : std::nullopt);
     if (!frame) return out_of_frames();
     store_.arena().set_absent(*frame, true);
     shares_[ShareId{*share}] = store_.identity(*frame);
@@ -119,7 +180,7 @@ void Receiver::prefault_tables(GuestIndex guest) {
   host_.environment().unlocked([&, &memory = group_[guest]->memory()] {
     memory.warm_up();
     MutexLock lock(state.mutex);
-    const std::span stamps = state.stamps.slots();
+    const std::span stamps = state.stamps.slots().first(memory.memory_pages());
     lock.unlock();
     prefault(stamps);
   });
@@ -129,14 +190,12 @@ Status Receiver::install(const wire::Map& map) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(map.guest()));
   GuestMemory& memory = group_[guest]->memory();
   const uint32_t first = map.first_page();
-  const auto count = static_cast<uint32_t>(map.codes_size());
   const auto out_of_place = [&] {
-    return protocol_error("a map of {} pages from page {} is out of place", count, first);
+    return protocol_error("a map from page {} is out of place", first);
   };
-  if (first >= memory.pages() || first % kSliceEntries != 0 ||
-      count != std::min(kSliceEntries, memory.pages() - first))
-    return out_of_place();
-  ASSIGN_OR_RETURN(const std::vector<FrameId> frames, decode(map));
+  if (first >= memory.pages() || first % kSliceEntries != 0) return out_of_place();
+  const uint32_t count = std::min(kSliceEntries, memory.pages() - first);
+  ASSIGN_OR_RETURN(const std::vector<FrameId> frames, decode(map, count));
   std::vector<PageNumber> private_pages;
   for (uint32_t i = 0; i < count; ++i) {
     if (frames[i] == kPrivatePage) private_pages.push_back(PageNumber{first + i});
@@ -147,26 +206,32 @@ Status Receiver::install(const wire::Map& map) {
   if (!state.mapped_slices.insert(first / kSliceEntries)) return out_of_place();
   // The shares stay pinned until every slice is mapped, or every guest is finished.
   if (state.finished) return ok();
+  if (!map.kept().empty()) {
+    if (!adopt) return protocol_error("a map names a prepared copy that is not here");
+    ASSIGN_OR_RETURN(const std::vector<PageNumber> kept,
+                     adopt(map, group_[guest]->instance().memory(), private_pages));
+    for (const PageNumber page : kept) state.stamps[page] = map.stamp();
+  }
   memory.map(PageNumber{first}, frames);
   RETURN_IF_ERROR(memory.forget(private_pages, reservation_));
   pages_to_map_ -= count;
   return ok();
 }
 
-Result<std::vector<FrameId>> Receiver::decode(const wire::Map& map) const {
-  MapCodec codec;
-  std::vector<FrameId> frames(map.codes_size(), kZeroFrame);
-  for (uint32_t i = 0; i < frames.size();) {
-    const FramesLocked locked(store_);
-    for (const size_t end = std::min<size_t>(i + kEntriesPerHold, frames.size()); i < end; ++i) {
-      const uint64_t code = map.codes(static_cast<int>(i));
-      if (code == MapCodec::kPrivate) {
-        frames[i] = kPrivatePage;
-      } else if (code != MapCodec::kZero) {
-        const ShareId share = codec.decode(PageNumber{map.first_page() + i}, code);
-        RETURN_IF_ERROR(check(share));
-        frames[i] = shares_[share].frame;
-      }
+Result<std::vector<FrameId>> Receiver::decode(const wire::Map& map, uint32_t pages) const {
+  const std::optional<std::vector<MapRun>> runs = runs_of(map);
+  if (!runs || runs->back().end_page() != map.first_page() + pages)
+    return protocol_error("a map does not have {} pages", pages);
+  std::vector<FrameId> frames(pages, kPrivatePage);
+  const FramesLocked locked(store_);
+  for (const MapRun& run : *runs) {
+    const std::span part = std::span(frames).subspan(run.first_page - map.first_page(), run.pages);
+    if (run.kind == MapRun::Kind::kZero) std::ranges::fill(part, kZeroFrame);
+    if (run.kind != MapRun::Kind::kShares) continue;
+    for (uint32_t share = run.first_share; FrameId & frame : part) {
+      frame = share < shares_.size() ? shares_.slots()[share].frame : kZeroFrame;
+      if (frame == kZeroFrame) return check(ShareId{share});
+      ++share;
     }
   }
   return frames;
@@ -180,6 +245,7 @@ Status Receiver::check(ShareId share) const {
 bool Receiver::Guest::supersedes(PageNumber page, uint32_t stamp) {
   if (stamp <= stamps[page] || finished) return false;
   stamps[page] = stamp;
+  undone.erase(page);
   return true;
 }
 
@@ -238,6 +304,8 @@ Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const 
   const std::vector<PageNumber> pages = to_pages(list.pages());
   Guest& state = state_of(guest);
   const MutexLock lock(state.mutex);
+  if (uint64_t{state.mapped_slices.count()} * kSliceEntries < memory.pages())
+    return protocol_error("pages came before their table");
   const std::vector<uint32_t> earlier = state.stamps_of(pages);
   // A page that is old news ends a run.
   for (size_t first = 0, end = 0; first < pages.size(); first = ++end) {
@@ -258,6 +326,52 @@ Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const 
   return ok();
 }
 
+// Such pages are few, so each is put in place under the locks.
+Status Receiver::share_again(const wire::Frames::Undone& undone, uint32_t stamp,
+                             std::span<const std::byte> bytes) {
+  ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(undone.guest()));
+  GuestMemory& memory = group_[guest]->memory();
+  if (undone.page() >= memory.pages()) return protocol_error("there is no page {}", undone.page());
+  if (memory.mapped_by_kernel()) return protocol_error("that VM can take no other shares");
+  const std::array page{PageNumber{undone.page()}};
+  const ShareId share{undone.share()};
+  Guest& state = state_of(guest);
+  const MutexLock lock(state.mutex);
+  const std::vector<uint32_t> earlier = state.stamps_of(page);
+  if (!state.supersedes(page[0], stamp)) return ok();
+  const MutexLock presence(presence_);
+  if (state.sealed && memory.present(page[0]))
+    return protocol_error("a page was sent again after its handover");
+
+  Pins shared(store_);
+  {
+    const FramesLocked locked(store_);
+    if (undone.has_share()) RETURN_IF_ERROR(check(share));
+    if (!undone.has_share() || store_.current(shares_[share])) {
+      shared.add(undone.has_share() ? shares_[share].frame : kZeroFrame);
+      const FrameId absent = memory.identify(page[0]);
+      if (state.sealed && absent != kPrivatePage) state.replaced.add(absent);
+    }
+  }
+  if (shared.size() > 0) {
+    memory.map(page[0], shared[0]);
+  } else {  // This page's frame becomes the share's.
+    const Result<std::unique_ptr<PageWriter>> writer = memory.install(page, reservation_);
+    if (!writer.ok() && only_pinned(guest, page)) return state.put_back(page, earlier);
+    if (!writer.ok()) return state.failure = writer.status();
+    (*writer)->fill(bytes);
+    ASSIGN_OR_RETURN(const FrameId frame, memory.share(page[0]));
+    {
+      const FramesLocked locked(store_);
+      shares_[share] = store_.identity(frame);
+      arrived_shares_.insert(raw(share));
+    }
+    (*writer)->publish();
+  }
+  state.undone.insert(page[0]);
+  return ok();
+}
+
 FrameId Receiver::claim(ShareId share) {
   if (!arrived_shares_.insert(raw(share))) {
     ++shares_resent_;
@@ -267,13 +381,16 @@ FrameId Receiver::claim(ShareId share) {
   return store_.current(shares_[share]) ? shares_[share].frame : kZeroFrame;
 }
 
-Result<std::vector<FrameId>> Receiver::land(const wire::Frames& frames, const Payload& payload) {
-  size_t count = frames.shares_size();
+Status Receiver::land(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages) {
+  size_t count = frames.shares_size() + frames.undone_size();
   for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
   if (payload.size() != count * kPageBytes) return protocol_error("frames without their bytes");
 
-  if (!mapped() && !frames.private_pages().empty())
+  if (!mapped() && std::cmp_greater(count, frames.shares_size()) &&
+      (layout_ || !frames.undone().empty()))
     return protocol_error("pages came before their table");
+  for (size_t next = count - frames.undone_size(); const auto& undone : frames.undone())
+    RETURN_IF_ERROR(share_again(undone, frames.stamp(), payload.pages(next++, 1)));
 
   // What has been claimed is filled in any case, so that nobody waits for its pins in turn.
   Status claimed;
@@ -293,22 +410,22 @@ Result<std::vector<FrameId>> Receiver::land(const wire::Frames& frames, const Pa
     }
   }
 
+  if (huge_pages != nullptr) {
+    huge_pages->before_filling(shares.frames());
+    for (const Landing& landing : landings)
+      huge_pages->before_filling(landing.writer->arena_frames());
+  }
   host_.environment().preemptible([&] {
     store_.arena().copy_in(shares.frames(), payload.bytes());
     for (const Landing& landing : landings) landing.writer->fill(landing.bytes);
   });
 
-  std::vector<FrameId> filled(shares.frames().begin(), shares.frames().end());
   const MutexLock presence(presence_);
   for (const FrameId frame : shares.frames()) {
     if (frame != kZeroFrame) store_.arena().set_absent(frame, false);
   }
-  for (const Landing& landing : landings) {
-    landing.writer->publish();
-    std::ranges::copy(landing.writer->arena_frames(), std::back_inserter(filled));
-  }
-  RETURN_IF_ERROR(claimed);
-  return filled;
+  for (const Landing& landing : landings) landing.writer->publish();
+  return claimed;
 }
 
 void Receiver::seal(GuestIndex guest) {
@@ -322,6 +439,7 @@ void Receiver::unseal(GuestIndex guest) {
   Guest& state = state_of(guest);
   const MutexLock lock(state.mutex);
   state.sealed = false;
+  state.replaced.drop(state.replaced.size());
   state.unprotected_below = group_[guest]->memory().pages();
 }
 
@@ -343,6 +461,7 @@ void Receiver::finish(GuestIndex guest) {
   Guest& state = state_of(guest);
   const MutexLock lock(state.mutex);
   state.finished = true;
+  state.replaced.drop(state.replaced.size());
   state.unprotected_below = 0;
 }
 
@@ -352,7 +471,8 @@ void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_pag
   if (state.finished) return;
   std::vector<PageNumber> pages;
   for (uint32_t page = first_page; page < end_page; ++page) {
-    if (state.stamps[PageNumber{page}] != 0) pages.push_back(PageNumber{page});
+    if (state.stamps[PageNumber{page}] != 0 && !state.undone.contains(PageNumber{page}))
+      pages.push_back(PageNumber{page});
   }
   group_[guest]->memory().unprotect(pages);
 }

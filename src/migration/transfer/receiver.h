@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,17 +12,20 @@
 #include "base/mutex.h"
 #include "base/sparse_array.h"
 #include "hypervisor/hypervisor.h"
+#include "hypervisor/memory/huge_pages.h"
 #include "migration/transfer/group.h"
+#include "migration/transfer/layout.h"
 #include "migration/transfer/message.h"
 
 namespace caravan {
 
 // The destination's half of a transfer.
 //
-// Every page table is built in full before any guest's own bytes arrive, over frames that are
-// allocated but absent. So a reference cannot overtake its frame, the first guest to arrive never
-// looks like a shared frame's only user, and there are no half-built share groups: the tables hold
-// all of the references, and destroying the VMs frees everything.
+// A page table is built in full before its guest's own bytes arrive, and all of them before any
+// guest runs, over frames that are allocated but absent. So a reference cannot overtake its frame,
+// the first guest to arrive never looks like a shared frame's only user, and there are no
+// half-built share groups: the tables hold all of the references, and destroying the VMs frees
+// everything.
 //
 // Pages land read-only. Methods that take frames fail with RESOURCE_EXHAUSTED when there are none.
 // `forget` and `land` fail with UNAVAILABLE if pins are all that keeps pages from reusing their own
@@ -37,6 +42,17 @@ class Receiver {
 
   // Finds the template frames that are here already. It yields.
   wire::Accept link();
+  // Then a prepared copy may give it frames: to a share, unless that has one, and to private pages
+  // as each Map comes. `adopt` takes those out of the list, and returns them.
+  bool link(ShareId share, FrameId frame) REQUIRES(frames_lock);
+  std::function<Result<std::vector<PageNumber>>(const wire::Map&, GuestMemory&,
+                                                std::vector<PageNumber>&)>
+      adopt;
+  // Then this says whether the host could run the guests on the frames that they would get. It
+  // releases the lock.
+  Status check_guests();
+  // Whether any of them is GuestMemory::mapped_by_kernel.
+  bool mapped_by_kernel() const;
   // Gives a slice of the other shares their frames, in the order that they will be sent. Returns
   // whether there are more. Once there are none, shares may land and Maps may be installed.
   Result<bool> place_some();
@@ -52,8 +68,7 @@ class Receiver {
   bool mapped() const { return pages_to_map_ == 0; }
 
   Status forget(const wire::Stale& stale);
-  // Returns the parts of the arena that it has filled. The zero frame may be among them.
-  Result<std::vector<FrameId>> land(const wire::Frames& frames, const Payload& payload);
+  Status land(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages = nullptr);
 
   // The guest is about to run: from now on, its pages that are present are final.
   void seal(GuestIndex guest);
@@ -79,7 +94,8 @@ class Receiver {
 
  private:
   struct Guest {
-    explicit Guest(uint32_t pages) : stamps(pages), mapped_slices(pages / kSliceEntries + 1) {}
+    Guest(uint32_t pages, FrameStore& store)
+        : stamps(pages), mapped_slices(pages / kSliceEntries + 1), replaced(store) {}
     // Whether this is the newest word on the page, which it then records.
     bool supersedes(PageNumber page, uint32_t stamp) REQUIRES(mutex);
     // For a message that is to be tried again.
@@ -91,6 +107,10 @@ class Receiver {
     // Of the newest word on each page. 0 is the Map.
     SparseArray<PageNumber, uint32_t> stamps GUARDED_BY(mutex);
     Bitmap mapped_slices GUARDED_BY(mutex);
+    std::set<PageNumber> undone GUARDED_BY(mutex);  // By their newest word they share a frame.
+    // The absent frames that those had while the guest ran. It may just have looked one up, and
+    // must still find it absent.
+    Pins replaced GUARDED_BY(mutex);
     bool sealed GUARDED_BY(mutex) = false;
     bool finished GUARDED_BY(mutex) = false;
     // Of pages that were stamped and then found no frames. They still show their old bytes, so a
@@ -106,15 +126,18 @@ class Receiver {
   };
 
   Guest& state_of(GuestIndex guest) { return guests_.at(raw(guest)); }
+  uint32_t count_breaks();
   Status check(ShareId share) const REQUIRES(frames_lock);
   // The frame that each page of a Map shares, or kPrivatePage.
-  Result<std::vector<FrameId>> decode(const wire::Map& map) const;
+  Result<std::vector<FrameId>> decode(const wire::Map& map, uint32_t pages) const;
   // Visits each share that is a template's page, and still has the frame that it was given.
   void each_template_frame(absl::FunctionRef<void(TemplateIndex::Origin, FrameId)> visit);
   bool only_pinned(GuestIndex guest, std::span<const PageNumber> pages) const;
   void protect_slice(GuestIndex guest);
   Status claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                std::vector<Landing>& landings);
+  Status share_again(const wire::Frames::Undone& undone, uint32_t stamp,
+                     std::span<const std::byte> bytes);
   // The frame that its bytes belong in, or the zero frame if they are old news.
   FrameId claim(ShareId share) REQUIRES(frames_lock);
 
@@ -127,6 +150,7 @@ class Receiver {
   SparseArray<ShareId, FrameIdentity> shares_ GUARDED_BY(frames_lock);
   Bitmap arrived_shares_ GUARDED_BY(frames_lock);
   Bitmap to_place_;
+  std::optional<ShareLayout> layout_;  // If the order of the frames matters.
   Pins pins_{store_};
   // Held to make pages present, and from finding a running guest's page absent to replacing it.
   Mutex presence_;

@@ -3,86 +3,80 @@
 #include <algorithm>
 #include <array>
 
-#include "migration/transfer/map_codec.h"
-#include "migration/transfer/page_readers.h"
+#include "migration/transfer/addresses.h"
 
 namespace caravan {
 
-Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
+Sender::Sender(Hypervisor& host, const Group& group, bool sharing, bool in_turns)
     : host_(host),
       group_(group),
       sharing_(sharing),
+      in_turns_(in_turns),
       shares_(host.store()),
       backlogs_(group.size()),
       distrusted_(group.size()) {}
 
+bool Sender::may_survey() const {
+  // More would only wait for frames_lock. Guests that are walked side by side take their shares'
+  // numbers by turns, and each turn would cost a guest that the kernel maps another mapping.
+  constexpr uint32_t kMostAtOnce = 4;
+  return surveys_begun_ < group_.size() &&
+         surveying_ <
+             (group_[GuestIndex{surveys_begun_}]->memory().mapped_by_kernel() ? 1 : kMostAtOnce);
+}
+
 bool Sender::survey_some() {
-  if (surveyed() || std::exchange(surveying_, true)) return false;
-  const GuestIndex guest{surveyed_};
+  if (!may_survey()) return false;
+  const GuestIndex guest{surveys_begun_++};
   GuestMemory& memory = group_[guest]->memory();
   // From here on, whatever changes behind the survey's back is in the dirty log.
   memory.harvest([](PageNumber) {});
 
   Survey survey;
-  host_.environment().concurrently([&] {
-    for (uint32_t first = 0; first < memory.pages(); first += kSliceEntries)
-      survey_slice(guest, first, survey);
-  });
-
-  private_pages_ += survey.backlog.size();
-  backlogs_[guest] = std::move(survey.backlog);
-  std::ranges::move(survey.maps, std::back_inserter(maps_));
-  surveying_ = false;
-  ++surveyed_;
-  const FramesLocked locked(store_);
-  shares_found_ = shares_.count();
+  ++surveying_;
+  host_.environment().concurrently(
+      [&] { survey = Survey::of(guest, memory, sharing_ ? &shares_ : nullptr, in_turns_); });
+  --surveying_;
+  surveys_.emplace(guest, std::move(survey));
+  while (auto next = surveys_.extract(GuestIndex{surveyed_})) take_in(std::move(next.mapped()));
   return true;
 }
 
-void Sender::survey_slice(GuestIndex guest, uint32_t first_page, Survey& survey) {
-  const GuestMemory& memory = group_[guest]->memory();
-  const uint32_t end = std::min(first_page + kSliceEntries, memory.pages());
-  wire::Map map;
-  map.set_guest(raw(guest));
-  map.set_first_page(first_page);
-  map.mutable_codes()->Reserve(static_cast<int>(end - first_page));
-  survey.backlog.grow_to(end, memory.pages());
-
-  MapCodec codec;
-  std::array<FrameId, kEntriesPerHold> buffer{};
-  for (uint32_t next = first_page; next < end;) {
-    const std::span frames = std::span(buffer).first(std::min(kEntriesPerHold, end - next));
-    const FramesLocked locked(store_);
-    memory.identify(PageNumber{next}, frames);
-    for (const FrameId frame : frames) {
-      const PageNumber page{next++};
-      if (sharing_ && frame == kZeroFrame) {
-        map.add_codes(MapCodec::kZero);
-      } else if (const auto share = sharing_ ? shares_.enrol(frame) : std::nullopt) {
-        map.add_codes(codec.encode(page, *share));
-      } else {
-        map.add_codes(MapCodec::kPrivate);
-        survey.backlog.add_unwritten(page);
-      }
-    }
-  }
-  survey.maps.push_back(map.SerializeAsString());
+void Sender::take_in(Survey survey) {
+  const GuestIndex guest{surveyed_++};
+  private_pages_ += survey.backlog.size() - survey.disk_pages;
+  disk_pages_.push_back(survey.disk_pages);
+  mappings_.push_back(group_[guest]->memory().mapped_by_kernel() ? survey.breaks.count() + 1 : 0);
+  backlogs_[guest] = std::move(survey.backlog);
+  if (in_turns_) mapped_.add(std::move(survey.shares));
+  maps_of_.push_back(survey.maps.size());
+  std::ranges::move(survey.maps, std::back_inserter(maps_));
+  const FramesLocked locked(store_);
+  shares_found_ = shares_.count();
 }
 
 void Sender::describe(wire::Offer& offer) const {
-  for (const auto& vm : group_) {
+  uint64_t overhead = 0;
+  for (size_t i = 0; const auto& vm : group_) {
     wire::Offer::Guest& guest = *offer.add_guests();
+    overhead +=
+        vm->frames().pages_held() - std::min(vm->frames().pages_held(), vm->memory().pages());
+    guest.set_mappings(mappings_[i++]);
     guest.set_name(vm->name());
     guest.set_pages(vm->memory().pages());
     guest.set_boot(std::string(vm->execution().boot()));
     guest.set_paused(vm->paused());
-    guest.set_address(vm->output().address().pack());
+    put_address(guest, vm->output().address());
     guest.set_secret(vm->provenance().secret.str());
+    if (vm->memory().disk_pages() == 0) continue;
+    guest.mutable_disk()->set_base_digest(vm->disk()->base_digest());
+    guest.mutable_disk()->set_pages(vm->memory().disk_pages());
+    guest.mutable_disk()->set_written_pages(disk_pages_[static_cast<GuestIndex>(i - 1)]);
   }
   const FramesLocked locked(store_);
   offer.mutable_templates()->Add(shares_.templates().begin(), shares_.templates().end());
   offer.set_share_numbers(shares_.numbers());
-  offer.set_frames(footprint());
+  offer.set_frames(footprint() + overhead);
 }
 
 Status Sender::accept(const wire::Accept& accept) {
@@ -90,6 +84,27 @@ Status Sender::accept(const wire::Accept& accept) {
   host_.environment().concurrently([&] { unsent = shares_to_send(accept); });
   ASSIGN_OR_RETURN(unsent_shares_, std::move(unsent));
   return ok();
+}
+
+Sender::Order Sender::take_turns(absl::FunctionRef<Order(policy::Sharing)> choose) {
+  const std::vector<wire::Offer::Template> templates = [&] {
+    const FramesLocked locked(store_);
+    return shares_.templates();
+  }();
+  PerGuest<uint32_t> private_pages;
+  for (const Backlog& backlog : backlogs_) private_pages.push_back(backlog.size());
+  ShareTurns turns = std::exchange(mapped_, {});
+  Order order;
+  host_.environment().concurrently([&, unsent = unsent_shares_] {
+    policy::Sharing sharing = turns.sharing(unsent, templates);
+    for (const GuestIndex guest : sharing.guests.indexes())
+      sharing.guests[guest].private_frames = private_pages[guest];
+    order = choose(std::move(sharing));
+    turns.assign(order, unsent);
+    turns.rewind(unsent);
+  });
+  turns_ = std::move(turns);
+  return order;
 }
 
 Result<Bitmap> Sender::shares_to_send(const wire::Accept& accept) const {
@@ -113,6 +128,8 @@ Result<Bitmap> Sender::shares_to_send(const wire::Accept& accept) const {
       if (get_bit(accept.linked(i), page)) unsent.erase(templates[i].first_share() + page);
     }
   }
+  for (auto share = landed_shares_.next(0); share; share = landed_shares_.next(*share + 1))
+    unsent.erase(*share);
   return unsent;
 }
 
@@ -121,6 +138,10 @@ bool Sender::pack_map(Message& message) {
   const std::string encoded = std::move(maps_.front());
   maps_.pop_front();
   const uint32_t stamp = stamps_.stamp({.map = encoded});
+  if (!maps_of_.empty() && --maps_of_.front() == 0) {
+    maps_of_.pop_front();
+    mapped_at_.push_back(stamp);
+  }
   host_.environment().unlocked(
       [&] { CHECK(message.header.mutable_map()->ParseFromString(encoded)); });
   message.header.mutable_map()->set_stamp(stamp);
@@ -128,10 +149,14 @@ bool Sender::pack_map(Message& message) {
 }
 
 uint32_t Sender::harvest(GuestIndex guest, wire::Stale& stale) {
+  const uint32_t unsent = backlogs_[guest].size();
   for (const PageNumber page : std::exchange(distrusted_[guest], {})) {
     backlogs_[guest].add_unwritten(page);
     add_page(*stale.mutable_pages(), guest, page);
+    const FramesLocked locked(store_);
+    if (maps_share_or_zeros(guest, page)) undone_.emplace(guest, page);
   }
+  counts_.pages_distrusted += backlogs_[guest].size() - unsent;
   uint32_t fresh = 0;
   group_[guest]->memory().harvest([&](PageNumber page) {
     if (!backlogs_[guest].add_written(page)) return;
@@ -150,14 +175,40 @@ void Sender::distrust(const wire::Pages& pages) {
 void Sender::resume(const wire::Resumed& resumed) {
   for (Sent& lost : stamps_.take_lost(resumed)) {
     if (!lost.map.empty()) maps_.push_back(std::move(lost.map));
-    for (const uint32_t share : lost.shares) unsent_shares_.insert(share);
-    counts_.shares_sent -= lost.shares.size();
+    if (lost.frames) take_back(*lost.frames);
     for (const wire::Pages& pages : lost.pages) distrust(pages);
   }
+  if (turns_) turns_->rewind(unsent_shares_);
+  // Those stamps have all settled now, whether or not their maps have been installed.
+  if (stamps_.settled() == 0) return;
+  maps_of_.clear();
+  mapped_at_.clear();
+}
+
+void Sender::take_back(const Selection& lost) {
+  for (NumberRun shares : lost.shares) {
+    while (!shares.empty()) unsent_shares_.insert(shares.take());
+  }
+  shares_lost_ += lost.shares_packed;
+  for (auto [guest, pages] : lost.pages) {
+    while (!pages.empty()) distrusted_[guest].push_back(PageNumber{pages.take()});
+  }
+  for (const auto& [guest, page] : lost.undone) distrusted_[guest].push_back(page);
+}
+
+Sender::Counts Sender::counts() const {
+  Counts counts = counts_;
+  counts.shares_sent = packer_->shares_packed() - shares_lost_;
+  return counts;
 }
 
 std::optional<ShareId> Sender::share_at(GuestIndex guest, PageNumber page) const {
   return shares_.find(group_[guest]->memory().identify(page));
+}
+
+bool Sender::maps_share_or_zeros(GuestIndex guest, PageNumber page) const {
+  return sharing_ && !group_[guest]->memory().mapped_by_kernel() &&
+         (group_[guest]->memory().identify(page) == kZeroFrame || share_at(guest, page));
 }
 
 bool Sender::is_shared(GuestIndex guest, PageNumber page) const {
@@ -178,70 +229,76 @@ uint64_t Sender::frames_left() const {
 }
 
 void Sender::Batch::add_shares() {
-  if (sender_.unsent_shares_.empty()) return;
-  const FramesLocked locked(sender_.store_);
+  while (!full() && !sender_.unsent_shares_.empty()) {
+    const NumberRun shares =
+        take_run(sender_.unsent_shares_, sender_.share_cursor_, room_in_message());
+    sender_.share_cursor_ = shares.last();
+    add(shares);
+  }
+}
+
+void Sender::Batch::add_shares(GuestIndex turn_of) {
   while (!full()) {
-    const std::optional<uint32_t> share = sender_.unsent_shares_.take(sender_.share_cursor_);
-    if (!share) return;
-    sender_.share_cursor_ = *share;
-    add_share(ShareId{*share});
+    const std::optional<ShareId> next = sender_.turns_->take(turn_of);
+    if (!next) return;
+    if (sender_.unsent_shares_.erase(raw(*next))) add(NumberRun::of(raw(*next)));
   }
 }
 
 void Sender::Batch::add_pages(GuestIndex guest, int heat) {
-  while (!full()) {
-    const std::optional<PageNumber> page = sender_.backlogs_[guest].take(heat);
-    if (!page) return;
-    add_private(guest, *page);
-  }
+  Backlog& backlog = sender_.backlogs_[guest];
+  while (!full() && backlog.count(heat) > 0) add(guest, backlog.take(heat, room_in_message()));
 }
 
 void Sender::Batch::add_private_at(GuestIndex guest, PageNumber page) {
-  if (sender_.backlogs_[guest].erase(page)) add_private(guest, page);
+  if (sender_.backlogs_[guest].erase(page)) add(guest, NumberRun::of(raw(page)));
 }
 
 void Sender::Batch::add_share_at(GuestIndex guest, PageNumber page) {
   const FramesLocked locked(sender_.store_);
   const std::optional<ShareId> share = sender_.share_at(guest, page);
-  if (share && sender_.unsent_shares_.erase(raw(*share))) add_share(*share);
+  if (share && sender_.unsent_shares_.erase(raw(*share))) add(NumberRun::of(raw(*share)));
 }
 
-void Sender::Batch::add_share(ShareId share) {
-  const std::optional<FrameId> frame = sender_.shares_.frame(share);
-  if (!frame) return;
-  shares_.add(*frame);
-  frames_.add_shares(raw(share));
-  ++sender_.counts_.shares_sent;
+Selection& Sender::Batch::make_room(uint32_t frames) {
+  CHECK(!full());
+  if (size_ % message_pages_ == 0) selections_.push_back(std::make_shared<Selection>());
+  size_ += frames;
+  selections_.back()->size += frames;
+  return *selections_.back();
 }
 
-void Sender::Batch::add_private(GuestIndex guest, PageNumber page) {
-  // The guest may write it during the copy. If so it is marked dirty, and the torn copy goes stale.
-  ++pages_;
-  caravan::add_page(*frames_.mutable_private_pages(), guest, page);
-  ++sender_.counts_.pages_sent;
+void Sender::Batch::add(NumberRun shares) { make_room(shares.count()).shares.push_back(shares); }
+
+void Sender::Batch::add(GuestIndex guest, NumberRun pages) {
+  Selection& selection = make_room(pages.count());
+  sender_.counts_.pages_sent += pages.count();
+  for (NumberRun rest = pages; !rest.empty() && !sender_.undone_.empty();) {
+    const PageNumber page{rest.take()};
+    if (sender_.undone_.erase({guest, page}) == 0) continue;
+    selection.undone.emplace_back(guest, page);
+    pages.bits &= ~NumberRun::of(raw(page)).bits;
+  }
+  selection.pages.emplace_back(guest, pages);
+}
+
+void Sender::Batch::stamp() {
+  for (const auto& selection : selections_)
+    selection->stamp = sender_.stamps_.stamp({.frames = selection});
 }
 
 bool Sender::Batch::pack(Message& message) {
-  if (shares_.size() + pages_ == 0) return false;
-  frames_.set_stamp(
-      sender_.stamps_.stamp({.shares = frames_.shares(), .pages = frames_.private_pages()}));
-  const wire::Frames& frames = *message.header.mutable_frames() = std::move(frames_);
-
-  Environment& environment = sender_.host_.environment();
-  environment.concurrently([&, &group = sender_.group_, &arena = sender_.store_.arena()] {
-    PageReaders pages;
-    for (const wire::Pages& list : frames.private_pages())
-      pages.add(group[GuestIndex{list.guest()}]->memory(), to_pages(list.pages()));
-    environment.preemptible([&] {
-      message.payload.resize((shares_.size() + pages.size()) * kPageBytes);
-      arena.visit(shares_.frames(), [&](size_t i, PageView share) {
-        copy_page(share, message.payload.pages(i, 1).data());
-      });
-      pages.copy_to(message.payload.pages(shares_.size(), pages.size()));
-    });
-    shares_.drop(shares_.size());
-  });
+  if (selections_.empty()) return false;
+  CHECK(selections_.size() == 1);
+  stamp();
+  sender_.host_.environment().concurrently(
+      [&] { has_noise_ = !sender_.packer().pack(*selections_.front(), message); });
   return true;
+}
+
+void Sender::Batch::enqueue() {
+  stamp();
+  sender_.packer().enqueue(std::move(selections_));
 }
 
 }  // namespace caravan

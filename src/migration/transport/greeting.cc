@@ -5,7 +5,9 @@
 
 #include <vector>
 
+#include "base/own_address.h"
 #include "base/threads.h"
+#include "base/units.h"
 #include "migration/transport/path.h"
 
 namespace caravan {
@@ -74,18 +76,45 @@ Status vet(const Caller& caller) {
 
 Result<std::unique_ptr<Stream>> introduce(Fd socket, const Peer& peer, const wire::Hello& hello,
                                           const TlsContext& tls, Duration patience) {
-  ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
-                   Stream::open(std::move(socket), Stream::Role::kDialled, tls, patience));
+  // A path that drops large packets is best found out just after small ones have got through.
+  const bool tests_path =
+      hello.stream() == wire::Hello::CONTROL_FORWARD || hello.stream() == wire::Hello::TEMPLATE;
+  ASSIGN_OR_RETURN(
+      std::unique_ptr<Stream> stream,
+      Stream::open(std::move(socket), Stream::Role::kDialled, tls, patience, tests_path));
   if (stream->peer_host().value_or(peer.host) != peer.host) {
     return error(Code::kPermissionDenied, "{} is the address of {}", peer.address.to_string(),
                  *stream->peer_host());
   }
-  RETURN_IF_ERROR(stream->write(hello));
-  RETURN_IF_ERROR(stream->flush());
-  wire::Welcome welcome;
+  Status sent = stream->write(hello);
+  if (sent.ok()) sent = stream->flush();
+  if (absl::IsDeadlineExceeded(sent)) return sent;
+  wire::Welcome welcome;  // A peer that has hung up may have said why.
   RETURN_IF_ERROR(stream->read(welcome));
   if (!welcome.refusal().empty()) return error(Code::kPermissionDenied, "{}", welcome.refusal());
+  RETURN_IF_ERROR(sent);
   return stream;
+}
+
+// The other end gives up about when this one does, so a hang-up may be a timeout as well.
+Status explain(const Status& failure, const tcp_info& info, Duration patience) {
+  const auto in_vain = [&](const char* cause) {
+    Status silence = error(Code::kDeadlineExceeded, "the connection came up, but for {} {}",
+                           format_duration(patience), cause);
+    silence.SetPayload(kConnectedInVain, {});
+    return silence;
+  };
+  // The start and the end of a connection each count as a byte.
+  const bool unanswered = absl::IsUnavailable(failure) && info.tcpi_bytes_received <= 1;
+  if (!unanswered && !absl::IsDeadlineExceeded(failure)) return failure;
+  if ((info.tcpi_bytes_acked <= 1 && info.tcpi_total_retrans > 1) || info.tcpi_rcv_ooopack > 0)
+    return in_vain("a large packet was lost again and again; check the path's MTU");
+  // The kernel of an agent that stands still acknowledges all the same.
+  if (!unanswered) return in_vain("its greeting was not answered; the agent there may be frozen");
+  return error(Code::kUnavailable,
+               "{} before any answer; the agent there has ended, or only one of the two runs with "
+               "--insecure",
+               message_of(failure));
 }
 
 }  // namespace
@@ -93,13 +122,14 @@ Result<std::unique_ptr<Stream>> introduce(Fd socket, const Peer& peer, const wir
 Result<std::unique_ptr<Stream>> greet(const Peer& peer, wire::Hello hello, const TlsContext& tls,
                                       Duration patience) {
   hello.set_version(kWireVersion);
-  const ConnectOptions options{.repeat_every = 50ms, .congestion_control = kShortPathControl};
+  const ConnectOptions options{.repeat_every = 50ms,
+                               .congestion_control = kShortPathControl,
+                               .from = own_addresses().migrations};
   ASSIGN_OR_RETURN(Fd socket, connect_to(peer.address, patience, options));
+  const Fd witness(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
   Result<std::unique_ptr<Stream>> stream = introduce(std::move(socket), peer, hello, tls, patience);
-  if (!absl::IsDeadlineExceeded(stream.status())) return stream;
-  Status failure = stream.status();
-  failure.SetPayload(kConnectedInVain, {});
-  return failure;
+  if (stream.ok()) return stream;
+  return explain(stream.status(), info_of(witness.get()), patience);
 }
 
 bool connected_in_vain(const Status& failure) {
@@ -127,17 +157,16 @@ Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_
   return first_failure;
 }
 
-Result<Caller> answer(Fd socket, const TlsContext& tls, Duration patience) {
+Result<Caller> answer(Fd socket, const TlsContext& tls, Duration patience,
+                      const std::function<Status(const wire::Hello&)>& admit) {
   const Deadline deadline(socket, patience);
   Caller caller;
   ASSIGN_OR_RETURN(caller.stream,
                    Stream::open(std::move(socket), Stream::Role::kAccepted, tls, patience));
   RETURN_IF_ERROR(caller.stream->read(caller.hello));
-  const Status vetted = vet(caller);
-  wire::Welcome welcome;
-  welcome.set_refusal(message_of(vetted));
-  RETURN_IF_ERROR(caller.stream->write(welcome));
-  RETURN_IF_ERROR(caller.stream->flush());
+  Status vetted = vet(caller);
+  if (vetted.ok() && admit) vetted = admit(caller.hello);
+  RETURN_IF_ERROR(caller.stream->welcome(vetted));
   RETURN_IF_ERROR(vetted);
   return caller;
 }

@@ -2,6 +2,7 @@
 
 // How the streams of a link come to be. The source dials all of them.
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -12,7 +13,7 @@
 namespace caravan {
 
 // Agents talk only to agents of the same version of the wire protocol.
-inline constexpr uint32_t kWireVersion = 5;
+inline constexpr uint32_t kWireVersion = 6;
 
 struct Peer {
   std::string host;
@@ -38,7 +39,9 @@ struct Caller {
   Status join(Link& link);
 };
 
-// Takes no longer than `patience` in all.
-Result<Caller> answer(Fd socket, const TlsContext& tls, Duration patience);
+// Takes no longer than `patience` in all. A caller that is who it says is put to `admit`, and is
+// told why if that refuses it.
+Result<Caller> answer(Fd socket, const TlsContext& tls, Duration patience,
+                      const std::function<Status(const wire::Hello&)>& admit = {});
 
 }  // namespace caravan

@@ -1,11 +1,13 @@
 #include "migration/transport/greeting.h"
 
+#include <openssl/x509.h>
 #include <unistd.h>
 
 #include <future>
 #include <thread>
 
 #include "migration/transport/testing.h"
+#include "security/x509.h"
 
 namespace caravan {
 namespace {
@@ -29,6 +31,26 @@ class Greeting : public testing::Test {
       (*stream)->read(welcome_).IgnoreError();
     }
     return answered.get();
+  }
+
+  // What a caller makes of host b's answer.
+  Status greet_as(const Security& identity, Duration patience = kTestPatience) {
+    const std::jthread answering(
+        [&] { std::ignore = answer(port_.accept(), tls_of_b_, patience); });
+    return greet({"b", port_.address()}, hello_, must(make_tls_context(identity)), patience)
+        .status();
+  }
+
+  // An identity of a's with other dates, which no command would sign.
+  Security valid_between(long first_day, long last_day) {
+    Credentials credentials = *authority_.of_host("a")->credentials();
+    const Identity signer = must(read_identity(IdentityFiles::of_authority(authority_.path())));
+    const OpenSsl<X509> certificate = parse_certificate(credentials.certificate);
+    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), first_day * (24h / 1s));
+    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), last_day * (24h / 1s));
+    CHECK(X509_sign(certificate.get(), signer.key.get(), EVP_sha256()) > 0);
+    credentials.certificate = to_pem(*certificate);
+    return std::make_shared<Keyring>(credentials);
   }
 
   TestAuthority authority_;
@@ -60,6 +82,35 @@ TEST_F(Greeting, AHostIsRefusedFromTheMomentThatItsRevocationIsKnown) {
   b_->offer_revocations(authority_.revoke(a));
   EXPECT_THAT(call_as(a), FailsWith(Code::kPermissionDenied, "host 'a' has been revoked"));
   EXPECT_EQ(call_as(authority_.of_host("a")), ok());
+}
+
+TEST_F(Greeting, ACallerIsToldWhatIsWrongWithItsCertificate) {
+  const auto says = [](const char* text) { return FailsWith(Code::kUnavailable, text); };
+  EXPECT_THAT(greet_as(valid_between(-2, -1)), says("this one's certificate has expired"));
+  EXPECT_THAT(greet_as(valid_between(1, 2)), says("not valid yet; check both clocks"));
+  EXPECT_THAT(greet_as(authority_.trusted_by(TestAuthority().of_host("a"))),
+              says("this host's certificate is not from the other one's ca.crt"));
+  const Security a = authority_.of_host("a");
+  b_->offer_revocations(authority_.revoke(a));
+  EXPECT_THAT(greet_as(a), FailsWith(Code::kPermissionDenied, "host 'a' has been revoked"));
+}
+
+TEST_F(Greeting, ACallerSaysWhatIsWrongWithTheAnswer) {
+  const auto says = [](const char* text) { return FailsWith(Code::kUnavailable, text); };
+  const Security a = authority_.of_host("a");
+  EXPECT_THAT(greet_as(TestAuthority().of_host("a")), says("not from this one's ca.crt"));
+  EXPECT_THAT(greet_as(nullptr), says("--insecure"));
+  tls_of_b_ = must(make_tls_context(valid_between(-2, -1)));
+  EXPECT_THAT(greet_as(a), says("expired at"));
+  tls_of_b_ = must(make_tls_context(valid_between(1, 2)));
+  EXPECT_THAT(greet_as(a), says("the clock here says"));
+  tls_of_b_ = nullptr;
+  EXPECT_THAT(greet_as(a), says("--insecure"));
+}
+
+TEST_F(Greeting, AnAgentThatStandsStillIsNotTakenForABadPath) {
+  EXPECT_THAT(greet({"b", port_.address()}, hello_, nullptr, 1s).status(),
+              FailsWith(Code::kDeadlineExceeded, "frozen"));
 }
 
 TEST_F(Greeting, AnotherVersionIsToldWhatToDo) {

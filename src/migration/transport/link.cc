@@ -142,8 +142,8 @@ Status Link::send(const Pump& pump) {
     if (bulk && turn != Turn::kNotYet) pacer_.note_backlog(produced);
     if (!produced) {
       if (turn != Turn::kNotYet)
-        wanted.wait(turn == Turn::kOnlyBrief ? kRecheck : kKeepAliveInterval);
-      if (Clock::now() - last_sent < kKeepAliveInterval) continue;
+        wanted.wait(turn == Turn::kOnlyBrief ? kRecheck : outflow.longest_idle(kKeepAliveInterval));
+      if (Clock::now() - last_sent < outflow.longest_idle(kKeepAliveInterval)) continue;
       message.clear();
     }
     last_sent = Clock::now();

@@ -46,12 +46,15 @@ bool LossCounter::look(const tcp_info& info) {
 
 Outflow::Outflow(int socket) : socket_(socket), round_trip_(shortest_round_trip(socket)) {
   // A lost packet with none behind it waits for a timer, which by default is longer than any stall
-  // that we allow. Linux before 6.15 does not have this option.
+  // that we allow. Linux before 6.15 has neither of these options. There `longest_idle` stands in
+  // for the first, and the new link that follows a cut for the second.
   constexpr int kRtoMinOption = 45;
   // It must still outlast an ordinary repair, which takes up to two round trips.
   const auto least_timeout_us =
       static_cast<int>(std::min<Duration>(20ms + 4 * round_trip_, 200ms) / 1us);
-  ::setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &least_timeout_us, sizeof least_timeout_us);
+  if (::setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &least_timeout_us,
+                   sizeof least_timeout_us) != 0)
+    own_timeout_ = least_timeout_us * 1us;
   // While the link is cut, the wait doubles with each try. Linux takes no cap under a second.
   constexpr int kRtoMaxOption = 44;
   const auto most_timeout_ms = static_cast<int>((1s + 4 * round_trip_) / 1ms);
@@ -111,6 +114,12 @@ void Outflow::limit_unsent(double bytes_per_s) {
   if (std::abs(limit - unsent_limit_) < unsent_limit_ / 4) return;
   unsent_limit_ = limit;
   ::setsockopt(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);
+}
+
+Duration Outflow::longest_idle(Duration usual) const {
+  if (!own_timeout_) return usual;
+  const tcp_info info = info_of(socket_);
+  return info.tcpi_unacked > 0 && info.tcpi_notsent_bytes == 0 ? *own_timeout_ : usual;
 }
 
 bool Outflow::backed_up() const { return info_of(socket_).tcpi_notsent_bytes > 0; }

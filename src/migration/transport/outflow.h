@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 #include "migration/transport/path.h"
@@ -39,6 +40,9 @@ class Outflow {
   void catch_up(double link_bytes_per_s, Instant now);
   // Keeps only a few milliseconds of bytes waiting in the socket, at this rate.
   void limit_unsent(double bytes_per_s);
+  // How soon an idle stream must carry something. The answer to a packet that follows a lost one
+  // has that sent again at once, without the kernel's timer.
+  Duration longest_idle(Duration usual) const;
   // Whether bytes are waiting for the link.
   bool backed_up() const;
 
@@ -48,6 +52,7 @@ class Outflow {
 
   int socket_;
   Duration round_trip_;
+  std::optional<Duration> own_timeout_;  // If the kernel's cannot be shortened.
   int unsent_limit_ = 0;
   LossCounter losses_;
   Instant look_for_loss_at_{};

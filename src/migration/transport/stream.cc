@@ -14,7 +14,10 @@
 namespace caravan {
 namespace {
 
-constexpr long kWriteBufferBytes = 256 << 10;
+// The records of a full message of pages leave in one call. In plain text the buffer is only for
+// small messages, and a larger payload passes it by.
+constexpr long kTlsBufferBytes = 264 << 10;
+constexpr long kPlainBufferBytes = 32 << 10;
 constexpr size_t kBufferGrowth = 2;  // A buffer may take this many times what it was asked for.
 
 constexpr uint32_t kCompressed = 1U << 31;
@@ -29,17 +32,25 @@ void make_blocking(int socket, Duration patience) {
   ::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
 }
 
+// By offering protocols with long names, which an agent ignores.
+void pad_first_message(SSL* session) {
+  constexpr uint8_t kNameBytes = 127;  // Each name follows its length.
+  std::array<uint8_t, 12 * (kNameBytes + 1)> offers;
+  offers.fill(kNameBytes);
+  SSL_set_alpn_protos(session, offers.data(), offers.size());
+}
+
 }  // namespace
 
 void Stream::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
 
 Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsContext& tls,
-                                             Duration patience) {
+                                             Duration patience, bool large_first_packet) {
   make_blocking(socket.get(), patience);
   std::unique_ptr<Stream> stream(new Stream(std::move(socket), role, patience));
   BIO* const buffer = BIO_new(BIO_f_buffer());
   stream->chain_.reset(BIO_push(buffer, BIO_new_socket(stream->fd(), BIO_NOCLOSE)));
-  BIO_set_write_buffer_size(buffer, kWriteBufferBytes);
+  BIO_set_write_buffer_size(buffer, tls ? kTlsBufferBytes : kPlainBufferBytes);
   if (!tls) return stream;
 
   ASSIGN_OR_RETURN(const std::shared_ptr<SSL_CTX> context, tls->context());
@@ -48,12 +59,15 @@ Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsCont
   BIO_get_ssl(filter, &stream->session_);
   SSL* const session = stream->session_;
   SSL_set_quiet_shutdown(session, 1);
+  if (large_first_packet) pad_first_message(session);
   // Reads bypass the buffer, which would wait to be filled.
   SSL_set0_rbio(session, BIO_new_socket(stream->fd(), BIO_NOCLOSE));
   for (errno = 0; SSL_do_handshake(session) != 1; errno = 0) RETURN_IF_ERROR(stream->diagnose());
-  ASSIGN_OR_RETURN(const PeerHost peer, tls->peer_host(session));
-  stream->peer_ = peer;
-  stream->peer_host_ = peer.certificate.holder.name;
+  const Result<PeerHost> peer = tls->peer_host(session);
+  if (!peer.ok() && role == Role::kAccepted) stream->welcome(peer.status()).IgnoreError();
+  RETURN_IF_ERROR(peer.status());
+  stream->peer_ = *peer;
+  stream->peer_host_ = peer->certificate.holder.name;
   return stream;
 }
 
@@ -81,6 +95,13 @@ Status Stream::write(const google::protobuf::MessageLite& header,
   std::memcpy(scratch_.data(), prefix.data(), sizeof prefix);
   RETURN_IF_ERROR(write_bytes(std::as_bytes(std::span(scratch_))));
   return write_bytes(payload);
+}
+
+Status Stream::welcome(const Status& verdict) {
+  wire::Welcome welcome;
+  welcome.set_refusal(message_of(verdict));
+  RETURN_IF_ERROR(write(welcome));
+  return flush();
 }
 
 Status Stream::write_bytes(std::span<const std::byte> bytes) {
@@ -173,10 +194,9 @@ Status Stream::read_bytes(std::span<std::byte> bytes) {
   for (size_t done = 0; !bytes.empty(); bytes = bytes.subspan(std::exchange(done, 0))) {
     errno = 0;
     if (BIO_read_ex(reader, bytes.data(), bytes.size(), &done) != 1) RETURN_IF_ERROR(diagnose());
-    if (peer_) RETURN_IF_ERROR(peer_->check());
     if (on_progress_) on_progress_();
   }
-  return ok();
+  return peer_ ? peer_->check() : ok();
 }
 
 void Stream::shut_down() const { ::shutdown(fd(), SHUT_RDWR); }

@@ -28,7 +28,7 @@ class Stream {
 
   // Shakes hands. A read or write that makes no progress for `patience` fails.
   static Result<std::unique_ptr<Stream>> open(Fd socket, Role role, const TlsContext& tls,
-                                              Duration patience);
+                                              Duration patience, bool large_first_packet = false);
 
   Role role() const { return role_; }
   int fd() const { return socket_.get(); }
@@ -41,6 +41,8 @@ class Stream {
   Status write(const google::protobuf::MessageLite& header, std::span<const std::byte> payload = {},
                bool compressed = false);
   Status flush();
+  // Tells a caller that it is welcome, or why not.
+  Status welcome(const Status& verdict);
   // With no `payload` to read into, only a short message will do.
   static constexpr size_t kMaxGreetingBytes = 4096;
   Status read(google::protobuf::Message& header, Payload* payload = nullptr);

@@ -8,6 +8,7 @@ from typing import Callable
 import harness
 
 from .network import HUB
+from .rig import MEMBERS
 
 SOURCE, DESTINATION, ETCD, CLIENTS = "source", "destination", "etcd", "clients"
 PHASES = ("admitting", "copying", "lent", "auditing", "committing", "releasing")
@@ -68,7 +69,7 @@ class When(enum.Enum):
 def _cut(*directions):
     def inject(drain):
         ips = {role: [drain.rig.network.ip[host.name]] for role, host in drain.hosts.items()}
-        ips |= {ETCD: [member.ip for member in drain.rig.etcd.members], CLIENTS: [HUB]}
+        ips |= {ETCD: [drain.rig.network.ip[name] for name in MEMBERS], CLIENTS: [HUB]}
         drain.rig.network.cut([(a, b) for one, to in directions for a in ips[one] for b in ips[to]])
 
     return inject

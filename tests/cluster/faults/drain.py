@@ -2,21 +2,25 @@
 
 import contextlib
 import dataclasses
+import functools
 import itertools
 import json
 import math
 import os
 import random
+import re
 import signal
 import time
 from pathlib import Path
 
 from harness import DONE, PAGE, Daemon, wait_until
-from harness.daemon import process_state
+from harness.daemon import watch_end
+from harness.traps import stop_on_removal
 
 from .catalogue import DESTINATION, SOURCE, Fault
 from .guests import MOVER, RESIDENT, Guests
-from .history import longest_silence
+from .history import longest_silence, silences
+from .lateness import Lateness
 from .reports import (
     FINAL,
     Listing,
@@ -86,6 +90,7 @@ class Drain:
         self.guests = Guests(rig, self.random.getrandbits(32))
         self.witnesses = self.guests.witnesses
         self.strikes = []
+        self._closing = contextlib.ExitStack()
         self.listings = []  # Of the VMs: every one that anybody has seen.
         self._operator = Operator(self.look, lambda: self.status(expect=None))
         words = ("drain", source.name, "--to", destination.name, "--bandwidth", bandwidth)
@@ -113,21 +118,30 @@ class Drain:
         self.points = {role: FaultPoints(host) for role, host in self.hosts.items()}
         self._victim_pid = self.rig.vms()[self.victim]["pid"]
         self._children_before = set().union(*(host.children() for host in self.hosts.values()))
+        self._standstills = self._closing.enter_context(Lateness())
         return self
 
     def __exit__(self, *_):
+        self._closing.close()
         self._operator.stop()
         self.guests.close()
         self.command.close()
 
-    def run_to(self, moment):
-        """Starts the drain, and leaves an agent held there. False if it never came that way."""
+    def run_to(self, moment, holds_source=False):
+        """Starts the drain, and leaves an agent held there. False if it never came that way.
+
+        With `holds_source` the source's agent stops in the same instant, so no lease runs out.
+        """
         points = self.points[moment.role]
-        points.arm(moment.point)
-        self.command.start()
-        wait_until(lambda: points.holding() or not self.command.running(), moment.name)
+        armed = points.arm(moment.point)
+        self._operator.get_ready()
+        with contextlib.ExitStack() as traps:
+            if holds_source and moment.role != SOURCE:
+                traps.callback(os.close, stop_on_removal(armed, self.hosts[SOURCE].pid))
+            self.command.start()
+            wait_until(lambda: points.holding() or not self.command.running(), moment.name)
         points.disarm(moment.point)
-        self._operator.start()
+        self._operator.begin()
         if moment.delay_s:
             points.release()
             time.sleep(self.random.uniform(*moment.delay_s))
@@ -155,9 +169,10 @@ class Drain:
         pid = self._victim_pid
         if role == DESTINATION:
             (pid,) = wait_until(lambda: self._new_processes_of_victim(role), "a copy")
+        has_ended = watch_end(pid)
         os.kill(pid, number)
         if number == signal.SIGKILL:
-            wait_until(lambda: process_state(pid) in (None, "Z"), "the guest to die")
+            wait_until(has_ended, "the guest to die")
 
     def victim_has_new_process_on_source(self):
         return len(self._new_processes_of_victim(SOURCE)) == 1
@@ -167,6 +182,16 @@ class Drain:
         self.witnesses.wait_for_service(self.movers)
         now = time.monotonic()
         return max(longest_silence(self.witnesses[vm].history(), since, now) for vm in self.movers)
+
+    def longest_wait(self, since):
+        """The same, less the time for which this process stood still, and so its clients too."""
+        self.witnesses.wait_for_service(self.movers)
+        now = time.monotonic()
+        return max(
+            end - start - self._standstills.seen(start, end)
+            for vm in self.movers
+            for start, end in silences(self.witnesses[vm].history(), since, now)
+        )
 
     def look(self, names=None):
         """The movers, or these VMs, as an operator sees them if at all. The clients are told."""
@@ -221,6 +246,13 @@ class Drain:
             and each["id"] not in self._earlier
         )
         return next(ours, None)
+
+    @functools.cached_property
+    def id(self):
+        """From the log, since the drain goes on while a command starts."""
+        source = self.hosts[SOURCE]
+        start, order = self._log_starts[source.name], r"action=drain result=ok migration=(\S+)"
+        return wait_until(lambda: re.search(order, source.log()[start:]), "the drain's id")[1]
 
     def wait_for_exit(self):
         """Returns the command's exit code, or None if it was killed."""

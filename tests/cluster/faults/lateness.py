@@ -10,15 +10,14 @@ _USUAL_S = 0.01
 
 
 class Lateness:
-    """Times a sleep, as an agent's tick is, and a write to the disk, as etcd's are."""
+    """Times a sleep, as an agent's tick is, and a write in any `directory`, as etcd's are."""
 
-    def __init__(self, directory):
+    def __init__(self, directory=None):
         self._directory = directory
         self._delays = []  # From when to when.
         self._stopping = threading.Event()
-        self._threads = [
-            threading.Thread(target=probe, daemon=True) for probe in (self._sleep, self._write)
-        ]
+        probes = (self._sleep, self._write) if directory else (self._sleep,)
+        self._threads = [threading.Thread(target=probe, daemon=True) for probe in probes]
 
     def __enter__(self):
         for thread in self._threads:
@@ -32,7 +31,10 @@ class Lateness:
 
     def allowance(self, start, end):
         """Twice what was seen between the two, since each host may have been held up in turn."""
-        return 2 * sum(max(0, min(to, end) - max(since, start)) for since, to in self._delays[:])
+        return 2 * self.seen(start, end)
+
+    def seen(self, start, end):
+        return sum(max(0, min(to, end) - max(since, start)) for since, to in self._delays[:])
 
     def _note(self, due):
         if (now := time.monotonic()) - due > _USUAL_S:

@@ -139,6 +139,13 @@ class Network:
         lines = (line.split() for line in listing.splitlines())
         return sorted(words[3].partition(":")[2] for words in lines if words[0] == "ESTAB")
 
+    def delivered(self, caller, callee):
+        """How many bytes each of those has got across, by its port."""
+        words = ("ss", "-HtniO", "state", "established", "dst", self.ip[callee])
+        listing = output_of(*self.nodes[caller].prefix, *words)
+        counts = re.findall(r":(\d+) .* bytes_acked:(\d+)", listing)
+        return collections.Counter({port: int(count) for port, count in counts})
+
     def stall(self, caller, port):
         """Silently drops both directions of one of those."""
         self._filter_connections(caller, [port], "drop")

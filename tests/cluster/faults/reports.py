@@ -25,17 +25,21 @@ class Listing:
 
 @dataclasses.dataclass(frozen=True)
 class Limbo:
-    """From a VM's death on the destination until the source has taken it back."""
+    """From a VM's failure on the destination until the source has taken it back.
+
+    Its fellows go back with it, and their copies there are in quarantine meanwhile.
+    """
 
     name: str
     host: str
     since: float
     until: float
+    notes: tuple = ("does not have it", "quarantined")
 
     def explains(self, vm, listing):
         return (
             (vm["name"], vm["host"]) == (self.name, self.host)
-            and "does not have it" in vm["note"]
+            and any(note in vm["note"] for note in self.notes)
             and self.since < listing.answered
             and listing.asked < self.until
         )
@@ -46,6 +50,7 @@ class Operator:
 
     def __init__(self, look, ask):
         self.statuses = []
+        self._begun = threading.Event()
         self._stopping = threading.Event()
         self._failures = []
         self._threads = [
@@ -53,12 +58,17 @@ class Operator:
             for action in (look, lambda: self.statuses.append(ask()))
         ]
 
-    def start(self):
+    def get_ready(self):
+        """A thread is slow to start among so many clients, so no agent is held for that."""
         for thread in self._threads:
             thread.start()
 
+    def begin(self):
+        self._begun.set()
+
     def stop(self):
         self._stopping.set()
+        self._begun.set()
 
     def finish(self):
         self.stop()
@@ -68,6 +78,7 @@ class Operator:
         assert not self._failures
 
     def _repeat(self, action):
+        self._begun.wait()
         try:
             while not self._stopping.wait(_GLANCE_S):
                 action()

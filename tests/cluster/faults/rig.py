@@ -1,13 +1,13 @@
 """Three hosts and three etcd members, each in a network namespace of its own."""
 
 import contextlib
-import http.client
 import os
 import re
-import shutil
 import signal
+import time
 
-from harness import Cluster, Daemon, wait_until
+from harness import Cluster, Member, wait_until
+from harness.members import certify_members
 
 from .network import Network
 
@@ -15,55 +15,33 @@ HOSTS = ("a", "b", "c")
 MEMBERS = ("e1", "e2", "e3")
 
 
-class Member(Daemon):
-    """With etcd's default timing, since the deadlines must hold with that."""
-
-    def __init__(self, name, network, directory):
-        self.ip = network.ip[name]
-        self.url = f"http://{self.ip}:2379"
-        peers = {member: f"http://{network.ip[member]}:2380" for member in MEMBERS}
-        command = [
-            *network.nodes[name].prefix,
-            "etcd",
-            f"--name={name}",
-            "--data-dir=data",
-            "--logger=zap",
-            "--log-level=warn",
-            "--pre-vote",
-            f"--initial-cluster={','.join(map('='.join, peers.items()))}",
-            f"--initial-advertise-peer-urls={peers[name]}",
-            f"--listen-peer-urls={peers[name]}",
-            f"--listen-client-urls={self.url}",
-            f"--advertise-client-urls={self.url}",
-        ]
-        super().__init__(command, directory / name)
-
-    def kill(self):
-        self.kill_leader()
-
-    def says(self, path, text):
-        with contextlib.closing(http.client.HTTPConnection(self.ip, 2379, timeout=2)) as connection:
-            with contextlib.suppress(OSError):
-                connection.request("GET", path)
-                return text in connection.getresponse().read().decode()
-
-
 class EtcdTrio:
     def __init__(self, network, directory):
-        self.members = [Member(name, network, directory) for name in MEMBERS]
+        peers = {name: f"{network.ip[name]}:2380" for name in MEMBERS}
+        certs = directory / "certs"
+
+        def member(name):
+            address, prefix = f"{network.ip[name]}:2379", network.nodes[name].prefix
+            return Member(directory / name, certs, name, address, peers, prefix=prefix)
+
+        self.members = list(map(member, MEMBERS))
         self.url = ",".join(member.url for member in self.members)
+        certify_members(certs, self.members)
+
+    @property
+    def socket_folder(self):
+        return next(member for member in self.members if member.running()).socket_folder
 
     def start(self):
         for member in self.members:
             member.start()
         self.heal()
 
-    def admit(self):
-        """It has no access control, so a new host needs nothing."""
-
     def leader(self):
-        leading = (m for m in self.members * 100 if m.says("/metrics", "server_is_leader 1"))
-        return next(leading)
+        def leading():
+            return [m for m in self.members if m.etcd_says("/metrics", "server_is_leader 1")]
+
+        return wait_until(leading, "a leader")[0]
 
     def begin_healing(self):
         for member in self.members:
@@ -72,12 +50,12 @@ class EtcdTrio:
     def heal(self):
         self.begin_healing()
         for member in self.members:
-            wait_until(lambda: member.says("/health", '"true"'), "etcd to be healthy")
+            wait_until(member.answers, "every member to answer")
 
     def close(self):
-        for member in self.members:
-            member.close()
-            shutil.rmtree(member.directory / "data", ignore_errors=True)
+        with contextlib.ExitStack() as stack:
+            for member in self.members:
+                stack.callback(member.close)
 
 
 class FaultPoints:
@@ -89,6 +67,7 @@ class FaultPoints:
         self._host = host
         self._log_start = host.log_path.stat().st_size
         self._held = False
+        self.free_at = None  # When it was last seen not to have come to the point that is armed.
 
     def passed(self):
         with self._host.log_path.open() as log:
@@ -100,12 +79,18 @@ class FaultPoints:
         return self.passed()[:-1] if self._held else self.passed()
 
     def arm(self, point):
-        (self._host.directory / point).touch()
+        """Returns the file that the agent removes as it comes there."""
+        self.free_at, self._armed = time.monotonic(), self._host.directory / point
+        self._armed.touch()
+        return self._armed
 
     def disarm(self, point):
         (self._host.directory / point).unlink(missing_ok=True)
 
     def holding(self):
+        now = time.monotonic()
+        if self._armed.exists():
+            self.free_at = now
         self._held = os.waitid(os.P_PID, self._host.pid, os.WSTOPPED | os.WNOHANG) is not None
         return self._held
 
@@ -166,4 +151,5 @@ class Rig(Cluster):
         return down
 
     def _all_reachable(self):
-        return all(host["state"] != "unreachable" for host in self.cli("host", "list"))
+        hosts = self.cli("host", "list", expect=None)  # A member's return can cause an election.
+        return isinstance(hosts, list) and all(host["state"] != "unreachable" for host in hosts)

@@ -23,6 +23,8 @@ def pytest_terminal_summary(terminalreporter):
     say(f"{sum(trial['rebooted'] for trial in trials)} sources were switched off on exit code 0")
     exact = sum(trial["exact"] for trial in trials)
     say(f"{exact} struck with an agent held at their fault point, the others at a random time")
+    overheld = sum(trial["overheld"] for trial in trials)
+    say(f"{overheld} held it for longer than a lease, and were judged with that as a further fault")
     say(f"{sum(trial['requests'] for trial in trials)} clients' requests were checked")
     for key, what in (
         ("silence_s", "silence of a guest"),

@@ -4,7 +4,7 @@ from harness import DONE
 
 from .catalogue import DESTINATION, MODES, SOURCE
 from .drain import Drain
-from .test_resuming import CALM, SLOW, run_until, wait_for, wait_until_suspended
+from .test_resuming import CALM, SLOW, run_until, wait_for
 
 
 def test_a_path_that_has_become_much_longer_is_dialled_again(rig, request):
@@ -13,7 +13,7 @@ def test_a_path_that_has_become_much_longer_is_dialled_again(rig, request):
         run_until(drain, 0.2)
         with rig.network.delayed(destination, source, 0.6):
             rig.network.reset(source, destination)
-            wait_until_suspended(drain)
+            drain.hosts[SOURCE].wait_for_log(f"migration={drain.id} state=suspended")
             status = wait_for(drain, lambda status: status["state"] != "suspended")
             assert status["state"] != "aborted", status
         assert drain.wait_for_exit() == DONE, drain.report()

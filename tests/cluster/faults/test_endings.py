@@ -23,8 +23,21 @@ def drain(rig, request):
 
 
 def strike(drain, moment, fault):
-    assert drain.run_to(MOMENTS[moment])
-    return drain.strike(FAULTS[fault]).at
+    """A source that is to die or be isolated is held until then, or it might recall its guests."""
+    fault = FAULTS[fault]
+    assert drain.run_to(MOMENTS[moment], holds_source=SOURCE in (fault.ends, fault.isolates))
+    return drain.strike(fault).at
+
+
+def kill_destination_and_then_the_sources_agent(drain):
+    """That agent has learnt of the commit, and has yet to take its guests back."""
+    source = drain.hosts[SOURCE]
+    said = len(source.log())
+    assert drain.run_to(MOMENTS["won"], holds_source=True)
+    drain.strike(FAULTS["kill-destination"])  # That takes long on a machine with many processes.
+    drain.points[SOURCE].release()
+    wait_until(lambda: "state=unconfirmed" in source.log()[said:], "the source to hear of it")
+    drain.strike(FAULTS["kill-source-agent"])
 
 
 def assert_taken_back(drain):
@@ -61,8 +74,7 @@ def test_guests_come_back_from_a_destination_that_fails_as_its_commit_wins(drain
 @pytest.mark.parametrize("first", [SOURCE, DESTINATION], ids="{}-back-first".format)
 def test_unconfirmed_copies_outlive_the_sources_agent(drain, first):
     """They are the only ones, so the guests are not `lost` at any time."""
-    strike(drain, "won", "kill-destination")
-    drain.strike(FAULTS["kill-source-agent"])
+    kill_destination_and_then_the_sources_agent(drain)
     drain.hosts[first].start()
     if first == DESTINATION:
         since = time.monotonic()
@@ -90,7 +102,7 @@ def test_unconfirmed_copies_wait_for_etcd_and_no_longer(drain):
 
 
 def test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd(drain):
-    """Its new agent has another data port, and the source cannot look that up."""
+    """Its new agent has the same port for migrations, so the source need not look that up."""
     strike(drain, "won", "cut-source-and-etcd")
     drain.strike(FAULTS["kill-destination"])
     drain.hosts[DESTINATION].start()
@@ -100,31 +112,8 @@ def test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd(
     drain.finish()
 
 
-def test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first(drain):
-    source, destination = drain.hosts[SOURCE], drain.hosts[DESTINATION]
-    strike(drain, "won", "cut-source-and-etcd")
-    drain.strike(FAULTS["kill-destination"])
-    # The source must not know its second port from an earlier migration the other way.
-    peers = destination.state_dir / f"{destination.name}.peers"
-    lines = peers.read_text().splitlines(keepends=True)
-    peers.write_text("".join(line for line in lines if line.split()[0] != destination.name))
-    with drain.rig.network.refusing(destination.name, source.name) as refusals:
-        destination.start()
-        wait_until(refusals, "its first call")
-        time.sleep(6)  # The call that follows the end of the migration must fail too.
-
-    since = time.monotonic()
-    time.sleep(RESUME_S)
-    served = drain.witnesses.served_since(since, drain.movers)
-    drain.rig.heal()
-    assert_taken_back(drain)
-    drain.finish()
-    assert served, "the VMs waited for etcd"
-
-
 def test_unconfirmed_copies_are_freed_if_their_guests_are_deleted(drain):
-    strike(drain, "won", "kill-destination")
-    drain.strike(FAULTS["kill-source-agent"])
+    kill_destination_and_then_the_sources_agent(drain)
     drain.rig.cli("vm", "delete", "--force", *drain.movers)
     drain.rig.heal()
     drain.hosts[SOURCE].wait_for_frames(drain.frames_before)  # Every host has a like resident.
@@ -507,7 +496,7 @@ def test_guests_wait_at_home_until_etcd_is_back_and_then_commit(rig, request):
         assert "proposing" not in drain.points[DESTINATION].passed(), "leave was given"
         rig.heal()
         assert drain.wait_for_exit() == DONE
-        assert drain.longest_silence(since) <= PROMPTLY_S
+        assert drain.longest_wait(since) <= PROMPTLY_S
         assert drain.report()["shared_frames_resent"] == 0
         drain.finish()
 

@@ -125,3 +125,14 @@ def test_a_vm_that_died_on_the_destination_may_be_unknown_only_until_it_is_taken
     for wrong in (8, 9), (21, 22), (14, 15, "another"):
         with pytest.raises(AssertionError):
             judge(*wrong)
+
+
+def test_its_fellows_may_be_unknown_only_as_copies_in_quarantine():
+    def judge(note):
+        vm = {"name": "fellow", "host": "b", "state": "unknown", "note": note}
+        limbo = Limbo("fellow", "b", since=10, until=20, notes=("quarantined",))
+        assert_unknowns_explained(Listing(14, 15, {"fellow": vm}), set(), [limbo])
+
+    judge("quarantined from a migration")
+    with pytest.raises(AssertionError):
+        judge("its host does not have it")

@@ -1,7 +1,7 @@
 """A path that connects, but drops every large packet, ends a drain with a reason (P10)."""
 
 import pytest
-from harness import Writers, apply_herd
+from harness import REFUSED, Writers, apply_herd
 
 from .trial import FREE_S
 
@@ -24,3 +24,10 @@ def test_links_that_carry_nothing_do_not_put_the_end_off(rig, mode):
     rig.heal()
     rig.cli("host", "uncordon", "a")
     rig.assert_no_leaks()
+
+
+def test_a_dry_run_finds_such_a_path_and_names_it(rig):
+    apply_herd(rig, size="1MiB", count=2)
+    rig.network.drop_packets_over(1400, "a", "b")
+    status = rig.cli("drain", "a", "--to", "b", "--dry-run", expect=REFUSED)
+    assert "large packet was lost" in status["reason"]

@@ -30,6 +30,8 @@ class Machine(Daemon):
         (init,) = wait_until(holder.children, "its first process")
         wait_until(lambda: open(f"/proc/{init}/comm").read() == "sleep\n", "its namespaces")
         enter = ("nsenter", f"--target={init}", "--user", "--pid", "--mount", "--net")
+        # The shell forks, since nsenter would stop itself when its child does, even after a thaw.
+        enter += ("--no-fork", "sh", "-c", '"$@"; exit', "-")
         flags = ("--listen", f"{network.ip[name]}:7400", "--state-dir", directory / "state")
         agent = cluster.cli.command("agent", "--name", "a", "--memory", "64MiB", *flags)
         super().__init__([*enter, *agent], directory, cluster.cli.environment)
@@ -86,6 +88,7 @@ def test_it_ends_its_deleted_vms_and_leaves_the_name_to_its_successor(fleet):
             etcdctl(cluster, "operator", "del", key)
 
     assert second.joins()
+    cluster.cli("host", "uncordon", "a")
     create(cluster, "fresh")
     # A tombstone is spent after 15 s, and an agent that has been away looks at once.
     second.freeze()
@@ -105,14 +108,14 @@ def test_it_ends_its_deleted_vms_and_leaves_the_name_to_its_successor(fleet):
     }
 
 
-def test_it_leaves_the_name_to_a_successor_of_a_release_that_signs_no_record(fleet):
+def test_it_leaves_the_name_to_a_successor(fleet):
     cluster, first, second = fleet
     assert first.joins()
     first.stop()
     cluster.cli("host", "delete", "a")
     assert second.joins()
+    cluster.cli("host", "uncordon", "a")
     create(cluster, "fresh")
-    etcdctl(cluster, "operator", "del", "/caravan/hosts/a/signed")
 
     assert not first.joins()
     assert "already has an agent" in first.log()
@@ -124,7 +127,7 @@ def test_a_successor_keeps_the_name_when_etcd_forgets_it(fleet):
     assert first.joins()
     create(cluster, "vm")
     cluster.add_host("b", address=f"{HUB}:7400")
-    keys = ("/caravan/hosts/a/record", "/caravan/hosts/a/signed", "/caravan/vms/vm")
+    keys = ("/caravan/hosts/a/record", "/caravan/vms/vm")
     saved = {
         key: etcdctl(cluster, "operator", "get", "--print-value-only", key).stdout[:-1]
         for key in (*keys, "/caravan/vms-on/a/vm")
@@ -133,6 +136,7 @@ def test_a_successor_keeps_the_name_when_etcd_forgets_it(fleet):
     first.stop()
     cluster.cli("host", "delete", "a", "--force")
     assert second.joins()
+    cluster.cli("host", "uncordon", "a")
     cluster.cli("migrate", "vm", "--to", "a")
     wait_until(lambda: not etcdctl(cluster, "operator", "get", "--prefix", OPEN).stdout, "its end")
     before = cluster.vms()["vm"]

@@ -81,7 +81,9 @@ def test_an_upgrade_may_replace_the_programs_under_the_guests(cluster, host, gue
 @pytest.mark.parametrize("folder", ["empty", "old"])
 def test_the_state_folder_is_not_believed(cluster, host, guests, folder, tmp_path):
     guests.create("gone", "a", "web")
+    host.freeze_agent()  # Or it might rename a file that is being copied.
     shutil.copytree(host.state_dir, tmp_path / "old")
+    host.thaw()
     (tmp_path / "empty").mkdir()
     cluster.add_host("c")
     cluster.cli("migrate", "gone", "--to", "c")

@@ -40,12 +40,15 @@ def run_until(drain, share):
     """Starts the drain, and returns once this share of its footprint has been sent."""
     assert drain.run_to(MOMENTS["copying"])
     drain.points[SOURCE].release()
-    wait_for(drain, lambda status: status["state"] != "admitting")
-    wait_for(drain, lambda status: status["wire_bytes"] > share * status["footprint_bytes"])
+    wait_for(
+        drain,
+        lambda status: status["state"] != "admitting"
+        and status["wire_bytes"] > share * status["footprint_bytes"],
+    )
 
 
 def wait_for(drain, condition):
-    return drain.rig.wait_for_migration(drain.status()["id"], condition)
+    return drain.rig.wait_for_migration(drain.id, condition)
 
 
 def wait_until_suspended(drain):
@@ -64,7 +67,7 @@ def sleep_until(instant):
 def assert_commits(drain, since):
     """Returns the report. No guest has been silent for long since then."""
     assert drain.wait_for_exit() == DONE, drain.report()
-    assert drain.longest_silence(since) <= PROMPTLY_S
+    assert drain.longest_wait(since) <= PROMPTLY_S
     assert drain.placement() == {(DESTINATION, "running")}
     assert drain.report()["shared_frames_resent"] == 0
     return drain.report()
@@ -104,11 +107,14 @@ def test_a_drain_outlives_one_cut_or_reset_after_another(rig, request, mode):
     with Drain(rig, MODES[mode], request.node.name, SLOW, BULKY) as drain:
         source, destination = (drain.hosts[role].name for role in (SOURCE, DESTINATION))
         run_until(drain, 0)
-        id = drain.status()["id"]
 
         def go_on():
-            sent = rig.migration(id)["wire_bytes"] + 100_000
-            rig.wait_for_migration(id, lambda status: status["wire_bytes"] > sent)
+            """It asks the kernel, since on a busy machine a dozen commands outlast the drain."""
+            before = rig.network.delivered(source, destination)
+            wait_until(
+                lambda: (rig.network.delivered(source, destination) - before).total() > 300_000,
+                "the copy to go on",
+            )
 
         since = time.monotonic()
         for fault, seconds in cuts:
@@ -131,9 +137,16 @@ def test_a_short_cut_ends_with_new_connections_unless_the_drain_may_not_resume(d
     old = set(drain.rig.network.connections(*ends))
     cut_at = drain.strike(FAULTS["cut-hosts"]).at
     sleep_until(cut_at + 1)
-    drain.rig.heal()
-    wait_for(drain, lambda status: status["wire_bytes"] > 0.6 * status["footprint_bytes"])
-    assert old & set(drain.rig.network.connections(*ends)) == (old if flags else set())
+    drain.rig.network.heal()
+    links = []
+
+    def has_ended():
+        if len(ports := drain.rig.network.connections(*ends)) >= STREAMS:
+            links.append(set(ports))
+        return not drain.command.running()
+
+    wait_until(has_ended, "the drain to end")
+    assert old & links[-1] == (old if flags else set())
     assert_commits(drain, cut_at)
     drain.finish()
 
@@ -161,7 +174,7 @@ def test_a_silence_that_outlasts_its_patience_aborts_the_drain(drain, fault):
     assert PATIENCE_S < time.monotonic() - struck_at <= PATIENCE_S + FREE_S
     if fault != "power-off-source":
         assert drain.wait_for_exit() == ABORTED
-        assert drain.longest_silence(struck_at) <= PROMPTLY_S
+        assert drain.longest_wait(struck_at) <= PROMPTLY_S
         assert drain.placement() == {(SOURCE, "running")}
     drain.rig.heal()
     assert drain.wait_for_end()["state"] == "aborted"
@@ -179,7 +192,7 @@ def test_a_suspended_drain_ends_as_soon_as_either_agent_is_known_to_be_dead(drai
     assert drain.wait_for_end()["state"] == "aborted"
     wait_until(lambda: has_freed(drain), "the destination to free its frames")
     assert time.monotonic() - killed_at <= FREE_S
-    assert drain.longest_silence(cut_at) <= PROMPTLY_S
+    assert drain.longest_wait(cut_at) <= PROMPTLY_S
     assert drain.placement() == {(SOURCE, "running")}
     drain.rig.heal()
     drain.finish()

@@ -1,8 +1,11 @@
 """Faults that strike a drain, and what is promised of it (docs/promises.md)."""
 
+import dataclasses
+import math
 import time
 
 from harness import DONE, PAGE, UNSETTLED, wait_until
+from harness.stops import LEASE_S
 
 from .catalogue import DESTINATION, FAULTS, PHASES, SOURCE, When
 from .history import longest_silence, silences
@@ -28,7 +31,7 @@ class Trial:
         self._reboot = None
         self._discarded = set()
         self._lateness = Lateness(drain.rig.directory)
-        self.figures = {}
+        self.figures = {"overheld": False}
 
     def run(self):
         """With the drain at the moment."""
@@ -63,9 +66,16 @@ class Trial:
         raise NotImplementedError
 
     def _release(self):
-        role = self._moment.role
-        if not self._any(lambda fault: fault.mutes == role):
-            self._drain.points[role].release()
+        """A trial that has held an agent for longer than a lease has frozen it: one more fault."""
+        drain, role = self._drain, self._moment.role
+        if self._any(lambda fault: fault.mutes == role):
+            return
+        points = drain.points[role]
+        points.release()
+        if not self._moment.delay_s and time.monotonic() - points.free_at > LEASE_S:
+            self.figures["overheld"] = True
+            freeze = {"fault": FAULTS[f"freeze-{role}-agent"], "at": points.free_at}
+            drain.strikes.insert(0, dataclasses.replace(drain.strikes[0], **freeze))
 
     def _endure(self, faults):
         """Keeps these in force, unless the drain ends and every mover answers regardless."""
@@ -226,14 +236,21 @@ class Trial:
             for role, host in drain.hosts.items()
             if self._any(lambda fault: role == fault.mutes or role in fault.deprives)
         }
-        victim, there = drain.victim, drain.hosts[DESTINATION].name
-        limbos = [
-            Limbo(victim, there, each.at, drain.first_served(victim, SOURCE, each.at))
-            for each in drain.strikes
-            if each.fault.lethal and each.fault.victim == DESTINATION
-        ]
+        limbos = list(self._limbos())
         for listing in drain.listings:
             assert_unknowns_explained(listing, troubled, limbos)
+
+    def _limbos(self):
+        """The victim may run at home before etcd has it back there, but its fellows may not."""
+        drain = self._drain
+        there = drain.hosts[DESTINATION].name
+        for since in (each.at for each in drain.strikes if each.fault.victim == DESTINATION):
+            back = {name: drain.first_served(name, SOURCE, since) for name in drain.movers}
+            until = max([back.pop(drain.victim), *filter(math.isfinite, back.values())])
+            yield Limbo(drain.victim, there, since, until)
+            for name, until in back.items():
+                if math.isfinite(until):
+                    yield Limbo(name, there, since, until, notes=("quarantined",))
 
     def _check_silence(self, names, since):
         drain = self._drain
@@ -302,22 +319,27 @@ class OneFault(Trial):
     def _check_outcome(self, status):
         super()._check_outcome(status)
         fault, moved = self._fault, status["committed_vms"]
-        if not (self._may_end_it() or self._moment.name == "admitting"):
+        leave_lapsed = self.figures["overheld"] and self._may_have_leave()
+        if not (self._may_end_it() or leave_lapsed or self._moment.name == "admitting"):
             assert status["state"] == "committed", f"nothing stood in its way: {status}"
         gone = fault.ends or fault.destroys or not self._resumes
         if fault.mutes == DESTINATION and gone and not self._strike.may_have_asked:
             assert moved == [], "a destination that never asked to commit is the owner"
         if fault.destroys == SOURCE and "proposing" in self._strike.passed[DESTINATION]:
-            assert moved, f"a destination with leave has given up the only copies: {status}"
+            assert moved or leave_lapsed, f"a destination has given up the only copies: {status}"
+
+    def _may_have_leave(self):
+        """With `--commit each`, some guests may have it at any time after the first moments."""
+        rounds = self._drain.commits_each and self._moment.name != "copying"
+        return rounds or "committing" in self._passed[SOURCE]
 
     def _may_end_it(self):
         """A migration that resumes outlives a silence, unless that keeps guests with leave from
-        running. With `--commit each`, some may have leave at any time after the first moments."""
+        running."""
         fault = self._fault
         if fault.lethal or fault.ends or fault.destroys:
             return True
-        rounds = self._drain.commits_each and self._moment.name != "copying"
-        leave = rounds or "committing" in self._passed[SOURCE]
+        leave = self._may_have_leave()
         if fault.victim == DESTINATION:  # A process that is stopped is not committed.
             return leave
         return fault.severs and (leave or not self._resumes)

@@ -1,61 +1,15 @@
 """etcd, certificates and hosts."""
 
 import contextlib
-import itertools
 import os
-import shutil
 import signal
-import socket
 from concurrent.futures import ThreadPoolExecutor
 
+from .addresses import free_address
 from .cli import ABORTED, DONE, REFUSED, UNSETTLED, Cli
 from .daemon import PATIENCE_S, Daemon, assert_sound, wait_until
-
-_ports = itertools.count(10_000)  # Below those that the kernel hands out.
-
-
-def free_address():
-    """An IP:PORT that nobody else can take: each test process has a loopback address of its own."""
-    high, middle, low = os.getpid().to_bytes(3, "big")
-    return f"127.{high + 128}.{middle}.{low}:{next(_ports)}"
-
-
-class Etcd(Daemon):
-    """One member. It speaks plain text, unless `flags` and `scheme` say otherwise."""
-
-    def __init__(self, directory, address=None, scheme="http", flags=(), prefix=()):
-        self.address = address or free_address()
-        self.url = f"{scheme}://{self.address}"
-        command = [
-            *prefix,
-            "etcd",
-            "--data-dir=data",
-            "--logger=zap",
-            "--log-level=warn",
-            "--heartbeat-interval=20",
-            "--election-timeout=200",
-            "--listen-peer-urls=unix://peers:0",
-            f"--listen-client-urls={self.url}",
-            f"--advertise-client-urls={self.url}",
-            *flags,
-        ]
-        super().__init__(command, directory)
-
-    def start(self):
-        super().start()
-        wait_until(self._listening, "etcd to listen")
-
-    def close(self):
-        super().close()
-        shutil.rmtree(self.directory / "data", ignore_errors=True)
-
-    def admit(self):
-        """Lets in those who have been issued certificates. This etcd lets in anybody."""
-
-    def _listening(self):
-        assert self.running(), self.log()
-        with contextlib.suppress(OSError), socket.create_connection(self.address.split(":"), 1):
-            return True
+from .members import Etcd
+from .traps import stop_on_removal
 
 
 class Host(Daemon):
@@ -66,6 +20,7 @@ class Host(Daemon):
         self.address = address or free_address()
         self._cli = cluster.cli
         self.ended_on_purpose = False
+        self._traps = contextlib.ExitStack()
         directory = cluster.directory / name
         self.state_dir = directory / "state"
         agent = self._cli.command("agent", "--name", name, "--memory", memory)
@@ -76,6 +31,11 @@ class Host(Daemon):
         """Starts an agent, for the first time or again, and waits until it answers."""
         self.begin_start()
         self.wait_until_it_answers()
+
+    def use(self, cli):
+        """Its next agent is that program's."""
+        self.command[self.command.index(self._cli.command()[-1])] = cli.command()[-1]
+        self._cli = cli
 
     def begin_start(self):
         super().start()
@@ -97,6 +57,22 @@ class Host(Daemon):
     def freeze_agent(self):
         os.kill(self.pid, signal.SIGSTOP)
         self._wait_until_frozen()
+
+    def stop_at(self, point, also=()):
+        """Sets a fault point, and returns a function that waits until the agent stands there.
+
+        The processes in `also` stop in the same instant, so the test races no lease.
+        """
+        file = self.directory / point
+        file.touch()
+        for other in also:
+            self._traps.callback(os.close, stop_on_removal(file, other.pid))
+
+        def reached():
+            wait_until(lambda: not file.exists(), f"{self.name} to reach '{point}'")
+            self._wait_until_frozen()  # A thaw before that would be lost.
+
+        return reached
 
     def show(self):
         return self._cli("host", "show", self.name)
@@ -124,6 +100,7 @@ class Host(Daemon):
     def close(self):
         crashed = not self.ended_on_purpose and not self.running()
         super().close()
+        self._traps.close()
         print(f"--- {self.log_path}\n{self.log()[-4000:]}")  # Shown if the test has failed.
         for log in (self.log_path, *self.state_dir.glob("*.log")):
             assert_sound(log.read_text(errors="replace"), log)
@@ -137,8 +114,8 @@ class Host(Daemon):
 class Cluster:
     """Ends all that it started, and then fails if an agent crashed or a log shows a defect.
 
-    `make_etcd(cluster)` may give another etcd than the usual: anything with `url`, `start`,
-    `admit` and `close`. The certificates exist by then.
+    `make_etcd(cluster)` may give another etcd than the usual: anything with `url`, `start`
+    and `close`. The certificates exist by then.
     """
 
     def __init__(self, directory, make_etcd=lambda cluster: Etcd(cluster.directory / "etcd")):
@@ -165,7 +142,6 @@ class Cluster:
         """Takes Host's keywords."""
         if issue:
             self.cli("certs", "issue", self.certs, "--host", name)
-            self.etcd.admit()
         host = self.hosts[name] = Host(self, name, memory, **options)
         self._closing.callback(host.close)
         host.start()
@@ -207,7 +183,8 @@ class Cluster:
                 return status
             assert status["state"] not in ("committed", "aborted", "refused"), status
 
-        return wait_until(met, f"migration {id} to get there")
+        # The migration does not wait for the test, so this never backs off.
+        return wait_until(met, f"migration {id} to get there", longest_pause_s=0)
 
     def begin_slow_drain(self, *flags, bandwidth="2mbit"):
         """Drains `a` to `b`, and returns the id once frames flow. A herd takes over a minute."""
@@ -226,6 +203,33 @@ class Cluster:
             return status
 
         return wait_until(ended, f"migration {id} to end")
+
+    def snapshot(self):
+        """Saves etcd's data, and returns the file."""
+        path = self.directory / f"{len(list(self.directory.glob('*.snapshot')))}.snapshot"
+        self.cli("etcd", "snapshot", path)
+        return path
+
+    def restore(self, snapshot=None, disks_lost=False):
+        """Starts etcd again with that snapshot, or with empty disks. No agent is touched."""
+        for member in self.etcd:
+            member.close() if disks_lost or not snapshot else member.kill()
+        for member in self.etcd if snapshot else ():
+            member.take_snapshot_back(snapshot)
+        self.etcd.start()
+
+    def awaited(self):
+        return self.cli("etcd", "recovery")["awaited"]
+
+    def await_recovery(self, but=()):
+        """Waits until the registry has heard from every host, and awaits only those."""
+
+        def recovered():
+            known = {host["name"] for host in self.cli("host", "list")}
+            live = {name for name, host in self.hosts.items() if host.running()} - set(but)
+            return live <= known and self.awaited() == sorted(but)
+
+        wait_until(recovered, f"the recovery to await only {sorted(but)}")
 
     def each(self, function, items):
         """`function` of each item, a few at a time: for one command a VM."""

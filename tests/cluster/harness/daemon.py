@@ -8,19 +8,28 @@ import subprocess
 import time
 from pathlib import Path
 
-PATIENCE_S = 60
+PATIENCE_S = int(os.environ.get("CARAVAN_PATIENCE_S", 60))  # An emulated host needs more.
+_LEAST_PAUSE_S = 0.02
 _UNSOUND = re.compile(r"broken invariant|Sanitizer|runtime error:|terminate called")
+_STATE, _THREADS, _START_TIME, _EXIT_SIGNAL = 0, 17, 19, 35  # In /proc/PID/stat, after the name.
 
 
-def wait_until(condition, what, within_s=PATIENCE_S):
-    """Polls `condition` and returns its first true value."""
-    deadline = time.monotonic() + within_s
+def wait_until(condition, what, within_s=PATIENCE_S, longest_pause_s=0.25):
+    """Polls `condition` and returns its first true value.
+
+    A condition that starts a program is asked less often as the wait grows, so that waiting takes
+    little of a processor. No pause carries the last look further past the deadline than the least.
+    """
+    began = time.monotonic()
+    deadline = began + within_s
     while True:
         asked_at = time.monotonic()
         if value := condition():
             return value
         assert asked_at < deadline, f"waited {within_s:.1f} s for {what}"
-        time.sleep(0.02)
+        now = time.monotonic()
+        pause = min(4 * (now - asked_at), (now - began) / 8, longest_pause_s, deadline - now)
+        time.sleep(max(pause, _LEAST_PAUSE_S))
 
 
 def assert_sound(log, origin):
@@ -42,13 +51,38 @@ def process_state(pid):
     """Its letter in `ps`, or None if it is gone. It is a zombie only once every thread has ended.
 
     `ps` says so as soon as the first has, while the others may still hold its files and ports.
+    A busy machine gives each number out again within seconds, nearly always to a thread.
     """
-    try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    except OSError:  # It may end at any moment.
+    fields = _stat(f"/proc/{pid}")
+    if not fields or fields[_EXIT_SIGNAL] == "-1":  # Only a thread has none.
         return None
-    state, threads = fields[0], int(fields[17])
-    return "R" if state == "Z" and threads > 1 else state
+    return "R" if fields[_STATE] == "Z" and int(fields[_THREADS]) > 1 else fields[_STATE]
+
+
+def watch_end(pid):
+    """Call it while the process lives. It returns a function that says whether that has ended."""
+
+    def birth():
+        return _stat(f"/proc/{pid}")[_START_TIME : _START_TIME + 1]
+
+    born = birth()
+    return lambda: process_state(pid) in (None, "Z", "X") or birth() != born
+
+
+def thread_states(pid):
+    """The letters of its living threads."""
+    try:
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+    except OSError:
+        return set()
+    return {fields[_STATE] for fields in map(_stat, threads) if fields} - {"Z", "X"}
+
+
+def _stat(folder):
+    try:
+        return Path(folder, "stat").read_text().rpartition(")")[2].split()
+    except OSError:  # It may end at any moment.
+        return []
 
 
 def _living_members(groups):
@@ -129,6 +163,11 @@ class Daemon:
     def log(self):
         return self.log_path.read_text(errors="replace")
 
+    def wait_for_log(self, text):
+        """An agent logs in the background, so it may answer before the line is there."""
+        wait_until(lambda: text in self.log(), f"{self.log_path} to say '{text}'")
+        return self.log()
+
     def interrupt(self):
         """Asks the process to end, and waits until it has."""
         os.kill(self.pid, signal.SIGTERM)
@@ -162,15 +201,10 @@ class Daemon:
 
     def _wait_until_frozen(self):
         """A signal is only asked for, and on a busy machine other threads run on for a while."""
-
-        def frozen():
-            tasks = Path(f"/proc/{self.pid}/task").iterdir()
-            states = {process_state(task.name) for task in tasks} - {"Z", None}
-            # A thread that starts a program waits in the kernel for it, and that is frozen too.
-            # Once another has stopped, it cannot return from there.
-            return states in (set(), {"T"}, {"T", "D"})
-
-        wait_until(frozen, "the process to freeze")
+        # A thread that starts a program waits in the kernel for it, and that is frozen too.
+        # Once another has stopped, it cannot return from there.
+        frozen = (set(), {"T"}, {"T", "D"})
+        wait_until(lambda: thread_states(self.pid) in frozen, "the process to freeze")
 
     def _signal_groups(self, number):
         for leader in self._leaders:

@@ -17,6 +17,23 @@ def commands_by_heading(document):
     return commands
 
 
+def anchors(path):
+    headings = re.findall(r"^#+ (.*)", path.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def dead_links(documents):
+    """The relative links in these files that lead to no file, or to no heading of it."""
+    dead = []
+    for path in documents:
+        for link in re.findall(r"\]\(([^):]+)\)", path.read_text()):
+            file, _, anchor = link.partition("#")
+            target = path.parent / (file or path.name)
+            if not target.exists() or (anchor and anchor not in anchors(target)):
+                dead.append(f"{path.name}: {link}")
+    return dead
+
+
 def completions(line):
     return Cli(CARAVAN_HOME="/nonexistent")("complete", line)
 

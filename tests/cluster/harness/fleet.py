@@ -44,8 +44,14 @@ class Fleet:
         return runner
 
     def roll(self, *flags):
-        runner = self.start("roll", "--exec", self.hook, *flags)
-        wait_until(lambda: self.status().get("runner"), "the roll to begin")
+        restart = () if "--expect-restart" in flags else ("--no-restart",)
+        runner = self.start("roll", "--exec", self.hook, *restart, *flags)
+
+        def begun():
+            over = not runner.running()  # A short roll can end between two looks.
+            return self.status().get("id" if over else "runner")
+
+        wait_until(begun, "the roll to begin")
         return runner
 
     def hold(self, host):

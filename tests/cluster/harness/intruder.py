@@ -14,20 +14,28 @@ import grpc
 
 from .cli import ROOT
 from .daemon import PATIENCE_S
+from .members import SOCKET
 
 WIRE_VERSION = int(
     re.search(r"kWireVersion = (\d+)", (ROOT / "src/migration/transport/greeting.h").read_text())[1]
 )
 API_CALLS = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
-_PROTOS = ("wire.proto", "records.proto", "fleet.proto", "templates.proto")
+_PROTOS = (
+    "wire.proto",
+    "records.proto",
+    "fleet.proto",
+    "templates.proto",
+    "store.proto",
+    "calls.proto",
+)
 
 
+@functools.cache
 def _protoc(action, data):
     command = ["protoc", "-I", ROOT / "proto", action, *_PROTOS]
     return subprocess.run(command, input=data, capture_output=True, check=True).stdout
 
 
-@functools.cache
 def _encode(kind, text):
     return _protoc(f"--encode=caravan.wire.{kind}", text.encode())
 
@@ -42,22 +50,19 @@ def encoded(kind, text):
 
 
 def etcdctl(cluster, identity, *words, input=None):
-    """Runs etcdctl with one of the cluster's identities, such as `host-a`."""
-    stem = cluster.certs / identity
-    flags = [f"--endpoints={cluster.etcd.url}", f"--cacert={cluster.certs}/ca.crt"]
-    flags += [f"--cert={stem}.crt", f"--key={stem}.key"]
-    environment = os.environ | {"ETCDCTL_API": "3"}
-    command = ["etcdctl", *flags, *words]
-    return subprocess.run(command, env=environment, input=input, capture_output=True)
+    """Runs etcdctl on a member's own socket, past the registry: `identity` is not checked."""
+    command = ["etcdctl", f"--endpoints=unix://{SOCKET}", *words]
+    folder, environment = cluster.etcd.socket_folder, os.environ | {"ETCDCTL_API": "3"}
+    return subprocess.run(command, cwd=folder, env=environment, input=input, capture_output=True)
 
 
 def put(cluster, key, value, kind=None, identity="host-h1"):
-    """Writes bytes, or a message of that `kind` from protobuf's text format, if etcd allows it."""
+    """Plants bytes, or a message of that `kind` from protobuf's text format."""
     if kind:
         value = encoded(kind, value)
     done = etcdctl(cluster, identity, "put", key, input=value)
-    assert done.returncode == 0 or b"permission denied" in done.stderr, done.stderr
-    return done.returncode == 0
+    assert done.returncode == 0, done.stderr
+    return True
 
 
 def record_at(cluster, key, kind):

@@ -40,7 +40,7 @@ def must(*command):
 def build(tree, jobs, *programs):
     if not (tree / "build/build.ninja").exists():
         must("cmake", "-S", tree, "--preset", "release")
-    must("ninja", "-C", tree / "build", "--quiet", f"-j{jobs}", *programs)
+    must("flock", tree / "build", "ninja", "-C", tree / "build", "--quiet", f"-j{jobs}", *programs)
 
 
 def edited(edits):

@@ -7,10 +7,16 @@
 #include <span>
 
 #include "base/number.h"
+#include "base/random.h"
 #include "hypervisor/simulated/scenario/layout.h"
 
 namespace caravan {
 namespace {
+
+// Its clients know nothing of brackets around an IPv6 address.
+std::string as_redis_writes(Endpoint address) {
+  return fmt::format("{}:{}", address.ip(), address.port());
+}
 
 using Words = std::span<const std::string>;
 
@@ -153,11 +159,11 @@ std::optional<Reply> describe_cluster(const Request& request, Endpoint node) {
   if (is_word(words[0], "INFO")) return bulk("# Cluster\r\ncluster_enabled:1\r\n");
   if (words.size() == 1 && is_word(words[0], "COMMAND")) return list_commands();
   if (words.size() != 2 || !is_word(words[0], "CLUSTER")) return std::nullopt;
-  const std::string id = fmt::format("{:040x}", node.pack());
+  const std::string id = fmt::format("{:040x}", hash_text(node.to_string()));
   if (is_word(words[1], "INFO")) return bulk("cluster_state:ok\r\n");
   if (is_word(words[1], "NODES")) {
-    return bulk(
-        fmt::format("{} {}@0 myself,master - 0 0 0 connected 0-16383\n", id, node.to_string()));
+    return bulk(fmt::format("{} {}@0 myself,master - 0 0 0 connected 0-16383\n", id,
+                            as_redis_writes(node)));
   }
   if (!is_word(words[1], "SLOTS")) return std::nullopt;
   return Reply{fmt::format("*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n{}:{}\r\n{}", bulk(node.ip()).bytes,
@@ -208,7 +214,7 @@ Reply redirect(const Request& request, Endpoint address) {
 }
 
 std::string redirection(Endpoint address) {
-  return fmt::format("-MOVED 0 {}\r\n", address.to_string());
+  return fmt::format("-MOVED 0 {}\r\n", as_redis_writes(address));
 }
 
 }  // namespace caravan

@@ -23,9 +23,6 @@ constexpr Duration kReaderPatience = 500ms;
 constexpr const char* kOvertaken =
     "-ERR not executed: a later write to this page went ahead while replies were unread\r\n";
 
-// This outlasts any lease, so that clients are sent home before they find the port closed.
-constexpr Duration kOutliveAgentBy = 3s;
-
 // A client that has taken all its replies is served whatever the others do.
 bool has_room(const Connection& connection, size_t unsent_in_all) {
   const size_t unsent = connection.unsent_bytes();
@@ -73,7 +70,7 @@ Guest::Effects Guest::run(Instant now) {
   if (const Instant until = control_.moved_until; until != Instant{} && now >= until) moved_to = 0;
   if (moved_to != 0) {
     answer_requests([&](Connection& client) {
-      client.answer(redirect(*client.request(), Endpoint::unpack(moved_to)), 0);
+      client.answer(redirect(*client.request(), control_.moved_to_ipv6.named_by(moved_to)), 0);
       return true;
     });
   }
@@ -103,14 +100,7 @@ Guest::Effects Guest::run(Instant now) {
   return effects_;
 }
 
-void Guest::agent_died(Instant now) {
-  Instant exit_at = control_.exit_at;
-  // Only a migration slows a resident, and none outlives its agent.
-  if (exit_at == kNever) control_.dirty_limit = ControlBlock::kUnlimited;
-  if (exit_at == kNever || control_.retired) return;
-  // What the next agent has written meanwhile stands.
-  control_.exit_at.compare_exchange_strong(exit_at, std::min(exit_at, now + kOutliveAgentBy));
-}
+void Guest::agent_died(Instant now) { control_.note_agents_death(now); }
 
 void Guest::note_arrivals() {
   ++runs_;
@@ -127,7 +117,8 @@ void Guest::discard_if_told() {
   const uint64_t before = std::exchange(discards_, discards);
   if (discards == before) return;
   const uint64_t kept = control_.retracted_after;
-  const std::string instead = redirection(Endpoint::unpack(control_.retracted_to));
+  const std::string instead =
+      redirection(control_.retracted_to_ipv6.named_by(control_.retracted_to));
   // If it has missed one, it cannot know which of its replies those two are about.
   const bool retracted = discards == before + 1 && control_.retraction == discards;
   for (auto& [id, client] : clients_)

@@ -13,7 +13,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "hypervisor/memory/arena.h"
-#include "hypervisor/simulated/abi/guest_region.h"
+#include "hypervisor/process/abi/guest_region.h"
 #include "hypervisor/simulated/guest/connection.h"
 #include "hypervisor/simulated/guest/mmu.h"
 #include "hypervisor/simulated/guest/step_pacer.h"
@@ -21,7 +21,7 @@
 
 namespace caravan {
 
-// A whole VM without its process: the guest's side of hypervisor/simulated/abi/control_block.h. It
+// A whole VM without its process: the guest's side of hypervisor/process/abi/control_block.h. It
 // does no I/O, reads no clock and never blocks, so the guest program and the simulator run the same
 // code.
 class Guest {
@@ -49,6 +49,7 @@ class Guest {
   Effects run(Instant now);
   // The agent that started it has exited, and is not merely frozen. Call `run` next.
   void agent_died(Instant now);
+  void set_address(Endpoint address) { address_ = address; }
 
  private:
   // A client that gives up on a write hangs up, and may then write again by another connection. Its
@@ -97,7 +98,7 @@ class Guest {
   void answer_requests(Answer answer);
   static void note_overtaking(std::span<Client* const> others, const Client& writer, uint32_t page);
 
-  const Endpoint address_;
+  Endpoint address_;
   ControlBlock& control_;
   Mmu memory_;
   Workload workload_;

@@ -1,4 +1,4 @@
-// The guest's side of each rule in hypervisor/simulated/abi/control_block.h.
+// The guest's side of each rule in hypervisor/process/abi/control_block.h.
 
 #include "hypervisor/simulated/guest/guest.h"
 

@@ -3,7 +3,7 @@
 #include <cstddef>
 
 #include "base/ids.h"
-#include "hypervisor/simulated/abi/control_block.h"
+#include "hypervisor/process/abi/control_block.h"
 
 namespace caravan {
 

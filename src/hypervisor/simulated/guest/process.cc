@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -19,9 +20,10 @@
 #include "base/process.h"
 #include "base/socket.h"
 #include "base/units.h"
-#include "hypervisor/simulated/abi/doorbell.h"
+#include "hypervisor/process/abi/doorbell.h"
+#include "hypervisor/process/abi/sweeper_watch.h"
 #include "hypervisor/simulated/guest/guest.h"
-#include "hypervisor/simulated/guest/sweeper_watch.h"
+#include "hypervisor/simulated/guest/listeners.h"
 
 namespace caravan {
 namespace {
@@ -78,16 +80,22 @@ void hang_up(Connection& connection, const Fd& socket) {
 // Sockets are watched edge-triggered, so one that cannot be served yet never wakes the process.
 class EventLoop {
  public:
-  EventLoop(Guest& guest, std::optional<Arena>& arena, const Fd& listener, const std::string& token)
-      : guest_(guest), arena_(arena), listener_(listener), sweeper_watch_(token) {}
+  EventLoop(Guest& guest, std::optional<Arena>& arena, Listeners& listeners,
+            const std::string& token)
+      : guest_(guest), arena_(arena), listeners_(listeners), sweeper_watch_(token) {}
 
   Status run() {
     if (!watch(kGuestDoorbellFd, EPOLLIN) || !watch(kListenerFd, EPOLLIN | EPOLLET)) {
       return os_error("cannot wait for the agent and for clients");
     }
-    watch(kAgentProcessFd, EPOLLIN | EPOLLONESHOT);  // An agent of an older version passes none.
-    stamp_arrivals(listener_);                       // For the clients that are yet to be accepted.
+    watch(kAgentProcessFd, EPOLLIN | EPOLLONESHOT);
+    stamp_arrivals(listeners_.latest());  // For the clients that are yet to be accepted.
     while (true) {
+      if (listeners_.follow_host()) {
+        guest_.set_address(Endpoint::of_socket(listeners_.latest()));
+        stamp_arrivals(listeners_.latest());
+        watch(listeners_.latest().get(), EPOLLIN | EPOLLET);
+      }
       accept_clients();
       bool received = false;
       for (auto& [id, client] : clients_) {
@@ -142,7 +150,7 @@ class EventLoop {
 
   void accept_clients() {
     while (clients_waiting_ && clients_.size() < kMaxClients) {
-      Fd socket = accept_from(listener_);
+      Fd socket = listeners_.accept();
       const int id = socket.get();
       if (!socket) {
         clients_waiting_ = errno == ECONNABORTED;
@@ -234,7 +242,7 @@ class EventLoop {
       } else if (event.data.fd == kAgentProcessFd) {
         guest_.agent_died(Clock::now());
         orphaned_ = true;
-      } else if (event.data.fd == kListenerFd) {
+      } else if (listeners_.has(event.data.fd)) {
         clients_waiting_ = true;
       } else {
         Client& client = clients_.at(event.data.fd);
@@ -255,7 +263,7 @@ class EventLoop {
   std::optional<Arena>& arena_;
   const Doorbell own_doorbell_{Fd(kGuestDoorbellFd)};
   const Doorbell agent_doorbell_{Fd(kAgentDoorbellFd)};
-  const Fd& listener_;
+  Listeners& listeners_;
   const Fd epoll_{::epoll_create1(EPOLL_CLOEXEC)};
   SweeperWatch sweeper_watch_;
   bool orphaned_ = false;  // The agent that started it has ended.
@@ -273,12 +281,15 @@ Status run_guest_process(const std::string& token) {
   for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTSTP, SIGTTIN, SIGTTOU})
     std::signal(signal, SIG_IGN);
   allow_all_descriptors();
+  // This makes ProcessHandle::dying quick. A limit of 0 would not stop a dump into a pipe.
+  const rlimit no_core{1, 1};
+  ::setrlimit(RLIMIT_CORE, &no_core);
   ASSIGN_OR_RETURN(const GuestRegion region, GuestRegion::map(Fd(kRegionFd)));
   ASSIGN_OR_RETURN(std::optional<Arena> arena, Arena::map(Fd(kFramesFd), Fd(kLedgerFd)));
-  const Fd listener(kListenerFd);
+  Listeners listeners(Fd(kListenerFd), region.control());
   ASSIGN_OR_RETURN(const std::unique_ptr<Guest> guest,
-                   Guest::boot(region, *arena, Endpoint::of_socket(listener)));
-  RETURN_IF_ERROR(EventLoop(*guest, arena, listener, token).run());
+                   Guest::boot(region, *arena, Endpoint::of_socket(listeners.latest())));
+  RETURN_IF_ERROR(EventLoop(*guest, arena, listeners, token).run());
   const bool orphaned = !region.control().retired && wait_for(kAgentProcessFd, POLLIN, 0s);
   return orphaned ? start_sweeper(token) : ok();
 }

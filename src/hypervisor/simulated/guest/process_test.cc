@@ -13,7 +13,7 @@
 #include "base/random.h"
 #include "base/socket.h"
 #include "base/testing.h"
-#include "hypervisor/simulated/abi/doorbell.h"
+#include "hypervisor/process/abi/doorbell.h"
 #include "hypervisor/simulated/guest/testing/fake_agent.h"
 
 namespace caravan {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "hypervisor/simulated/abi/control_block.h"
+#include "hypervisor/process/abi/control_block.h"
 #include "hypervisor/simulated/guest/memory.h"
 #include "hypervisor/simulated/guest/zipf.h"
 #include "hypervisor/simulated/scenario/layout.h"

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "base/list.h"
 #include "base/units.h"
 
 namespace caravan {
@@ -42,8 +43,19 @@ const toml::node* TableReader::take(std::string_view key, std::string_view expec
   known_keys_.push_back(key);
   const toml::node* const node = table_.get(key);
   if (node == nullptr || fits(*node)) return node;
-  check(key, invalid("{} must be {}, not {}", key, expected, describe(*node)));
+  const bool quoted = node->is_string() && expected.find('"') == std::string_view::npos;
+  check(key, invalid("{} must be {}, not {}{}", key, expected, describe(*node),
+                     quoted ? ", which is in quotes" : ""));
   return nullptr;
+}
+
+bool TableReader::has_section(std::string_view key) const {
+  const toml::table* const inner = table_[key].as_table();
+  if (inner == nullptr) return false;
+  for (const auto& [name, value] : *inner) {
+    if (name.source().begin.line == inner->source().begin.line) return false;
+  }
+  return true;
 }
 
 void TableReader::require(std::string_view key) {
@@ -78,10 +90,27 @@ std::string TableReader::text(std::string_view key) {
   return node != nullptr ? node->as_string()->get() : "";
 }
 
+std::string TableReader::list(std::string_view key) {
+  const auto* const node =
+      take(key, "a string in quotes, or an array of them", [](const toml::node& node) {
+        return node.is_string() || (node.is_array() && node.is_homogeneous<std::string>());
+      });
+  if (node == nullptr) return "";
+  if (node->is_string())
+    return fmt::to_string(fmt::join(split_list(node->as_string()->get()), ","));
+  std::vector<std::string> items;
+  for (const toml::node& item : *node->as_array()) items.push_back(item.as_string()->get());
+  return fmt::to_string(fmt::join(items, ","));
+}
+
 std::map<std::string, std::string> TableReader::texts(std::string_view key) {
   TableReader inner = table(key);
   std::map<std::string, std::string> values;
-  for (const auto& [name, value] : inner.table_) values.emplace(name.str(), inner.text(name.str()));
+  for (const auto& [name, value] : inner.table_) {
+    const bool bare = value.is_integer() || value.is_boolean();
+    if (bare) inner.known_keys_.push_back(name.str());
+    values.emplace(name.str(), bare ? describe(value) : inner.text(name.str()));
+  }
   mistake_.Update(inner.finish());
   return values;
 }

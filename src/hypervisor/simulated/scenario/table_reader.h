@@ -29,13 +29,17 @@ class TableReader {
 
   bool has(std::string_view key) const { return table_.contains(key); }
   bool has_table(std::string_view key) const { return table_[key].is_table(); }
+  // Whether it is written as [key], so that every later line of the file falls into it.
+  bool has_section(std::string_view key) const;
   void require(std::string_view key);
 
   double number(std::string_view key, double fallback, double least, double most);
   int64_t integer(std::string_view key, int64_t fallback, int64_t least, int64_t most);
   bool boolean(std::string_view key, bool fallback);
   std::string text(std::string_view key);
-  // A table of strings, with any keys.
+  // "a, b" or ["a", "b"], as "a,b".
+  std::string list(std::string_view key);
+  // A table of strings, with any keys. Whole numbers and booleans need no quotes.
   std::map<std::string, std::string> texts(std::string_view key);
   // The index of the value among `choices`. The first is the default.
   size_t choice(std::string_view key, std::initializer_list<std::string_view> choices);

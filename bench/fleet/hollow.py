@@ -1,0 +1,84 @@
+"""Hollow hosts (tests/hollow), and what a fleet of them does to the members."""
+
+import json
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from common import BIN
+from processes import children, cpu_s, field, leaders, send, start
+
+HOSTS_OF_A_PROCESS = 500  # With their drains, they stay within 20,000 descriptors.
+
+
+def hollow(
+    numbers: range, ip: str, directory: Path, guests: int, site_size: int, pages: int
+) -> dict[str, float]:
+    """Starts these hosts as hollow ones, and waits until all are well."""
+    for first in numbers[::HOSTS_OF_A_PROCESS]:
+        count = min(HOSTS_OF_A_PROCESS, numbers.stop - first)
+        flags = ["--first", first, "--hosts", count, "--ip", ip]
+        flags += ["--vms", guests, "--site-size", site_size, "--pages", pages]
+        start([BIN.parent / "test/hollow", *flags], directory / f"many-{first}-{count}")
+    return recovery(directory)
+
+
+def load(directory: Path, seconds: int) -> dict[str, object]:
+    """What this machine's members take, and how often etcd is written."""
+    pids = [each for pid in leaders(directory, "e*") for each in (pid, *children(pid))]
+    before = [cpu_s(pid) for pid in pids]
+    revision = _revision(directory)
+    time.sleep(seconds)
+    cores = [round((cpu_s(pid) - then) / seconds, 2) for pid, then in zip(pids, before)]
+    memory = [field(f"/proc/{pid}/status", "VmRSS:") // 1024 for pid in pids]
+    return {
+        "writes_per_s": round((_revision(directory) - revision) / seconds, 1),
+        "registry": {"cores": cores[::2], "mib": memory[::2]},
+        "etcd": {"cores": cores[1::2], "mib": memory[1::2]},
+    }
+
+
+def freeze(directory: Path, seconds: int) -> dict[str, object]:
+    """Stops this machine's members for a while, and counts the hosts that they then give up."""
+    revision = _revision(directory)
+    time.sleep(2)  # Other machines' members may still have to answer that.
+    send(directory, "e*", signal.SIGSTOP)
+    time.sleep(seconds)
+    send(directory, "e*", signal.SIGCONT)
+    watched_until = time.monotonic() + 60
+    figures = recovery(directory)
+    time.sleep(max(0, watched_until - time.monotonic()))
+    keys = _etcd(directory, "/caravan/hosts/", "--prefix", "--keys-only", "-w", "fields")
+    since = re.findall(r'/alive"\n"CreateRevision" : (\d+)', keys)
+    return figures | {"alive": len(since), "given_up": sum(int(each) > revision for each in since)}
+
+
+def restart(directory: Path) -> dict[str, float]:
+    """Restarts the agents of all of this machine's hollow hosts at once."""
+    send(directory, "many-*", signal.SIGHUP)
+    return recovery(directory)
+
+
+def recovery(directory: Path) -> dict[str, float]:
+    """How long it is until this machine's hollow hosts are all well, and stay so for 10 s."""
+    began = ill_at = time.time()
+    while time.time() < ill_at + 10:
+        time.sleep(0.5)
+        for folder in directory.glob("many-*"):
+            assert leaders(directory, folder.name), f"see {folder}/log"
+            counts = re.findall(r"(\d+) hosts are well", (folder / "log").read_text())
+            if counts[-1:] != folder.name.split("-")[-1:]:
+                ill_at = time.time()
+    return {"well_after_s": round(ill_at - began, 1)}
+
+
+def _etcd(directory: Path, *words: str) -> str:
+    folder = f"/proc/{leaders(directory, 'e*')[0]}/cwd/data/run"
+    command = ["etcdctl", "--endpoints", "unix://etcd:0", "--command-timeout", "1m", "get", *words]
+    return subprocess.check_output(command, cwd=folder, text=True)
+
+
+def _revision(directory: Path) -> int:
+    return json.loads(_etcd(directory, "/", "-w", "json"))["header"]["revision"]

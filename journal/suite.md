@@ -1,0 +1,64 @@
+# The suite's time
+
+## The problem
+
+`./dev test` took 43 minutes on 32 cores. Its nine stages ran in turn, the cluster tests had 8 workers, and a wait started `caravan` every 20 ms.
+
+## What we measured first
+
+These are single runs of f4877fe's tests, on a machine that others were using.
+
+| part | time | processor time |
+| --- | ---: | ---: |
+| The release cluster tests, with 24 workers, at a load of about 100. All passed. | 569 s | 8,450 s |
+| The tests in simulated time | 369 s | 3,459 s |
+| The 86 planted bugs | 867 s | 5,934 s |
+| One `caravan host show`, of which `--version` alone needs 21 ms | 56 ms | 56 ms |
+
+So the suite is bound by processors, and the cluster tests bear far more neighbours than they were given.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Give the cluster tests 20 cores and the rest 12, by `taskset` | Not built. Either side idles while the other has work. |
+| Run all that has no real clock under `SCHED_IDLE`, beside the rest | Chosen. A test that wakes takes its processor at once, and no core is left idle. `make` runs the graph. |
+| Back off every wait | Only for conditions that are dear, and never past the deadline. A cheap condition, such as an agent held at a fault point, must still be seen within a lease. |
+| Hand each worker one test at a time, with the fault suite first | Chosen. xdist's default hands out runs of 15 neighbours, and the twelve crowds are neighbours. |
+| Have each planted bug name the seed that catches it | Not built. Of the first 46, all but one fell to a seed under 800 or to a scripted test. The cost is compiling, above all for the nine bugs in headers. |
+| Precompiled headers | Not built. A unit takes 4 s here, and they would spoil the cache that the planted bugs' copies share. |
+
+The gain of each change by itself was not measured.
+
+## What went wrong
+
+- Four tests of a thousand VMs ran side by side, took the load to 750 and timed out. They now take turns.
+- The first whole run met a test that started its own program as a member of etcd. That ran every test again, without end. A local cluster now starts only a program named `caravan`.
+- Idle priority means what it says. On a machine that others keep busy, the builds hardly advance.
+- `test_a_fault_storm_fetches_each_shared_frame_once` failed under the thread sanitizer, by 0.5% of its bytes. Its drain took 49 s there, and 12 to 20 s in our runs, with up to 92 recalls.
+  Pages that the end of a loan sends again were in no figure of the report, and the test allowed headers only for the footprint. We did not reproduce the excess on real processes, so we do not know the share of each.
+  `pages_dirtied` now counts those pages. The test allows no frame at all beyond the report's, where it allowed 3%, and 3% of headers on all that is sent. Sanitized tests get two cores each.
+- A worker's count of ports came to 10080, which Chromium refuses, so a page never loaded. The count now starts above it.
+- The browser's driver once exited as it started. We infer that another connection took the port which Selenium had picked and let go, since its log was not kept. The test now holds that port.
+- `test_it_ends_its_deleted_vms_and_leaves_the_name_to_its_successor` failed once. We had only the end of the output, which named no test, and the folder that the test kept. The output now ends with what failed.
+  The logs showed an agent that stopped, and then nothing for a minute. We first suspected the next agent's start, but it had written no line. The test waits for the agent's parent, `nsenter`, which stops itself when it sees its child stopped, and so can do that after the thaw.
+  With `sleep` as the child it stayed stopped after 199 of 200 thaws, and with a shell as the parent after none. We did not see the test itself fail again.
+- Most of the cluster tests then ran once at a load of 120 to 290, to draw out other races. Two failed. One removed a folder in which its agent was writing. The other needed a new agent to reach etcd within a lease, and three more were staged like it.
+- The thread sanitizer once took the freeing of a fake member's call for a race with its start, since gRPC orders them where the sanitizer cannot see. The fake now frees no call.
+- `test_a_fault_storm_fetches_each_shared_frame_once` failed again, under the address sanitizer, with no fault on a shared frame. Its template crosses in 0.1 s, so we infer that it had landed before any guest ran.
+  The link is now held to 2 Mbit/s until guests have faulted together, and every assertion stays. Its next assertion was as thin: 56 of 12,473 faults were shared between guests in one run.
+
+## About every second run failed
+
+Three whole runs failed just after a run of the same commit had passed, each by one test. To mend the test that had failed was not enough, since there were many more of its kind. So we did three things.
+
+**We looked for the races before they struck.** Every test on real processes was read for them ([the fault tests](races-in-fault-tests.md), [the others](races-in-command-tests.md)). Meanwhile the suite ran with 24 workers on 16 cores, beside builds.
+
+**The tests have more room.** The suite had used 82% of the machine on average, while the hosts under test keep leases of 0.4 s. There are now 16 workers on 32 cores where there were 24, and 10 under a sanitizer where there were 16. Release 0.1.0 had 8.
+clang-tidy took 10,183 of the suite's 41,000 processor seconds, and now runs only on files whose inputs have changed since they passed.
+
+**Each worker has its own share of the processors.** Linux groups processes for scheduling by what `setsid` gives them. Every agent had a group of its own, while all the workers and their commands shared one.
+So on a busy machine a test slowed far more than the drain that it was racing. We know this from the kernel's rules, and did not measure its gain by itself.
+
+The C++ tests ran 24 times on six busy cores, and one run failed, by a leak after its test had passed. OpenSSL's exit handler had run while gRPC's threads were ending, so they never freed their random generators.
+With a slower allocator that happened in 14 of 120 runs. The tests now end as the command line does, with a leak check and no exit handlers, and it happened in none of 96.

@@ -1,0 +1,49 @@
+#include "agent/daemon/memo_file.h"
+
+#include <fcntl.h>
+#include <google/protobuf/util/delimited_message_util.h>
+#include <unistd.h>
+
+#include "agent/daemon/token.h"
+#include "base/file.h"
+#include "base/random.h"
+
+namespace caravan {
+
+MemoFile::MemoFile(const AgentOptions& options, HostRegistry& registry)
+    : host_(options.name), file_(options.state_dir / (host_ + ".memo")), registry_(registry) {
+  const uint64_t fleet = hash_text(key_of_authority(options));
+  records::Memo memo;
+  if (const Result<Fd> file = open_file(file_, O_RDONLY | O_NONBLOCK); file.ok()) {
+    google::protobuf::io::FileInputStream bytes(file->get());
+    if (!google::protobuf::util::ParseDelimitedFromZeroCopyStream(&memo, &bytes, nullptr) ||
+        memo.fleet() != fleet)
+      memo.Clear();
+  }
+  memo.set_fleet(fleet);
+  const auto revocations = [keyring = options.security] {
+    return keyring ? keyring->revocations().pem : "";
+  };
+  registry.membership().take_over(memo, {[this] { writer_.request(); }, revocations});
+}
+
+Status MemoFile::note_hook(const std::string& roll, bool running) {
+  RETURN_IF_ERROR(check_name("roll", roll));
+  if (running) RETURN_IF_ERROR(registry_.host(host_).status());
+  registry_.membership().note_hook(roll, running);
+  writer_.flush(1s);
+  return ok();
+}
+
+// It changes often and is small, so it is overwritten in place, by one call.
+void MemoFile::write() {
+  const records::Memo memo = registry_.membership().memo();
+  const std::string essence = fmt::format("{} {}", memo.stamp().generation(), memo.hook());
+  if (essence != durable_) make_folder(file_.parent_path()).IgnoreError();
+  const Result<Fd> file = open_file(file_, O_WRONLY | O_CREAT | O_NONBLOCK);
+  if (file.ok() && google::protobuf::util::SerializeDelimitedToFileDescriptor(memo, file->get()) &&
+      essence != durable_ && ::fsync(file->get()) == 0)
+    durable_ = essence;
+}
+
+}  // namespace caravan

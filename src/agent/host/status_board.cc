@@ -1,0 +1,40 @@
+#include "agent/host/status_board.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include "base/ids.h"
+#include "base/json/json.h"
+
+namespace caravan {
+
+api::Migration StatusBoard::next_status(const api::Migration& seen) const {
+  MutexLock lock(mutex_);
+  changed_.wait_for(lock, 2 * kInterval, [&]() REQUIRES(mutex_) {
+    return status_.state() != seen.state() || status_.seconds() != seen.seconds();
+  });
+  return status_;
+}
+
+void StatusBoard::post(api::Migration status) {
+  // The protocol does not know who its arbiter is, and calls it etcd.
+  if (is_local(status.id())) {
+    std::vector<std::string> words = absl::StrSplit(status.reason(), ' ');
+    for (std::string& word : words) {
+      if (word == "etcd" || word == "etcd,")
+        word.replace(0, 4, "the arbiter on " + status.destination());
+    }
+    status.set_reason(absl::StrJoin(words, " "));
+  }
+  const MutexLock lock(mutex_);
+  if (status.state() != status_.state())
+    spdlog::info("migration={} state={} {}", status.id(), enum_name(status.state()),
+                 status.reason());
+  timeline_.follow(status);
+  timeline_.describe(status);
+  status_ = std::move(status);
+  changed_.notify_all();
+}
+
+}  // namespace caravan

@@ -1,0 +1,96 @@
+#include "agent/host/template_record.h"
+
+#include <algorithm>
+
+namespace caravan {
+
+Status template_name_taken(const std::string& name) {
+  return error(Code::kAlreadyExists,
+               "the fleet already has a template named '{}' with other bytes; choose another "
+               "name, or delete that one from every host",
+               name);
+}
+
+Status TemplateRecord::report() {
+  const records::Holding holding = shelf_.copies();
+  const Result<TemplateVerdict> verdict =
+      without_lock(host_, [&] { return host_.registry.report_template(holding); });
+  settled_ = verdict.ok();
+  RETURN_IF_ERROR(verdict.status());
+  conflicted_ = verdict->conflicted;
+  for (const records::Template& copy : verdict->holding.copies()) {
+    if (const Status set = shelf_.set_tagged(copy.digest(), !copy.untagged()); !set.ok())
+      warn_of_template(host_, shelf_.name(), "untagged bytes stay in memory: " + message_of(set));
+  }
+  return ok();
+}
+
+Status TemplateRecord::report_and_load() {
+  RETURN_IF_ERROR(report());
+  const std::optional<TemplateIdentity> meant = shelf_.copy();
+  if (conflicted_ || !meant || shelf_.held()) return ok();
+  shelf_.load(meant->digest);
+  return shelf_.copy(meant->digest) ? ok() : report();
+}
+
+Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames,
+                            TemplateFileWriter& file, Origin origin) {
+  const TemplateIdentity identity = identity_of(label);
+  if (const auto own = shelf_.copy(); own && own != identity)
+    return template_name_taken(identity.name);
+  const bool is_new = !shelf_.copy(identity.digest);
+  if (const Status written = shelf_.write(label, frames.frames(), file); !written.ok()) {
+    return error(written.code(), "host {} cannot keep template {} on disk: {}", host_.name(),
+                 identity.name, message_of(written));
+  }
+  Status kept =
+      without_lock(host_, [&] { return host_.registry.hold_template(record_of(identity)); });
+  if (kept.ok()) kept = install_template(host_, identity, frames);
+  if (kept.ok()) return ok();
+
+  // A write to etcd that failed may have been made, so the file stays unless the record is gone.
+  // Whoever creates a template still has its bytes, but the holder of a fetched one may have died.
+  const bool dispensable = origin == Origin::kCreated || absl::IsAlreadyExists(kept);
+  if (is_new && withdraw(identity.digest, dispensable).ok() && shelf_.remove(identity.digest).ok())
+    return kept;
+  settled_ = false;
+  if (is_new) {
+    shelf_.note_problem(identity.digest,
+                        "it is on disk only, so create it again or delete it: " + message_of(kept));
+  }
+  return kept;
+}
+
+Status TemplateRecord::withdraw(const std::string& digest, bool force) {
+  if (const auto own = shelf_.copy(digest); own && own->digest == digest && !force) {
+    return without_lock(
+        host_, [&] { return host_.registry.drop_template_unless_last(record_of(*own), vouches_); });
+  }
+  records::Holding rest = shelf_.copies();
+  auto& copies = *rest.mutable_copies();
+  const auto goes = [&](const records::Template& copy) { return copy.digest() == digest; };
+  copies.erase(std::remove_if(copies.begin(), copies.end(), goes), copies.end());
+  return without_lock(host_, [&] { return host_.registry.report_template(rest).status(); });
+}
+
+Status TemplateRecord::remove(const std::string& digest, bool force) {
+  const Status withdrawn = withdraw(digest, force);
+  if (absl::IsUnavailable(withdrawn)) settled_ = false;
+  RETURN_IF_ERROR(withdrawn);
+  const Status removed = shelf_.remove(digest);
+  if (removed.ok()) return ok();
+  report().IgnoreError();
+  return error(removed.code(), "host {} keeps template {}, which a reboot would bring back: {}",
+               host_.name(), shelf_.name(), message_of(removed));
+}
+
+Status TemplateRecord::repair() {
+  const int before = shelf_.copies().copies_size();
+  Status repaired = shelf_.repair();
+  if (!repaired.ok())
+    warn_of_template(host_, shelf_.name(), "a reboot would lose it: " + message_of(repaired));
+  if (shelf_.copies().copies_size() != before) report().IgnoreError();
+  return repaired;
+}
+
+}  // namespace caravan

@@ -1,0 +1,1 @@
+caravan_library(sha256 USES caravan::base OpenSSL::Crypto)

@@ -1,0 +1,108 @@
+// The flags of caravan drain and caravan migrate.
+
+#include "cli/command.h"
+#include "cli/evacuate.h"
+#include "cli/flags.h"
+#include "cli/local_commands.h"
+#include "cli/migration_flags.h"
+
+namespace caravan {
+namespace {
+
+void add_move_flags(CLI::App& command, MoveFlags& flags) {
+  CLI::Option* const to =
+      add_name(command, "--to", "host", flags.destination,
+               "Default: the neighbour that leaves most room for growth, then needs least sent");
+  // This drains a host whose VMs fit on no one neighbour; the gain was not measured. It is off
+  // because one group may move while another fails, and a template then takes memory on several
+  // hosts. Turn it on when a refusal proposes a split. No journal entry discusses the flag, but
+  // journal/rolls.md says what VMs lose by moving separately.
+  command
+      .add_flag("--split", flags.split,
+                "If no one neighbour has room to grow in, move separate groups, each all or none")
+      ->excludes(to);
+  add_migration_flags(command, flags.options);
+  // This empties a host that a rule would hold; the gain was not measured. It is off because it
+  // breaks what an operator asked for. Turn it on when the move matters more than the rule.
+  // journal/rolls.md explains rules, but not this flag.
+  command.add_flag("--ignore-rules", flags.ignore_rules, "Move them even if a rule forbids it");
+  // This foresees a refusal, and the drain's time; the gain was not measured. It is off because it
+  // moves nothing. Turn it on before a drain that may not fit. See journal/admission.md.
+  CLI::Option* const dry_run = command.add_flag(
+      "--dry-run", flags.dry_run,
+      "Say whether it fits, and load the link for a second to say how long it should take");
+  // This returns without waiting: after 0.22 to 0.26 s among 1,000 hosts, where a drain took 10.6
+  // to 10.7 s (bench/fleet.md). It is off because exit code 0 then does not mean that the host is
+  // empty. Turn it on if a script follows the migration itself. No journal entry discusses it.
+  command
+      .add_flag("--detach", flags.detach,
+                "Start it and return at once, with exit code 0 though it has not ended")
+      ->excludes(dry_run);
+}
+
+void add_drain(Program& program) {
+  CLI::App& command = add_command(program.root(), "drain", "Cordon hosts and move their VMs away",
+                                  "caravan drain h1 --dry-run\n"
+                                  "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit\n"
+                                  "caravan drain --selector rack=r7");
+  command.footer(
+      command.get_footer() +
+      "\n\nExit code 0 means that each host is empty and may be switched off, unless you "
+      "gave\n--except, --detach or --dry-run. With 5 it may hold the only copies of its VMs.");
+  DrainFlags& all = program.on<DrainFlags>(command, drain_hosts);
+  MoveFlags& flags = all.move;
+  add_labels(command, "--selector", all.selector, "Empty all hosts with this label");
+  add_name(command, "hosts", "host", all.hosts, "The hosts to empty; none takes another's VMs")
+      ->excludes("--selector");
+  // This lets the other VMs go when one cannot; the gain was not measured. It is off because the
+  // host is then not empty. Give it for a VM that is pinned or does not fit. No journal entry
+  // discusses it.
+  add_name(command, "--except", "VM", flags.vms, "VMs that stay, with commas between")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_move_flags(command, flags);
+  // This empties a host that has no neighbour, at its disk's speed. It is off because the VMs stop,
+  // and a spot host's disk dies with it. Turn it on if the host will be back. See journal/saves.md.
+  command.add_flag("--to-disk", flags.to_disk,
+                   "Save the VMs on the host; with --to or --deadline, those that cannot move");
+  // This empties a host while no member can be reached. It is off because the VMs then wait for a
+  // destination that fails during the commit. Turn it on if the uplink is away. See
+  // journal/local.md.
+  command
+      .add_flag("--local", flags.local,
+                "Let the destination decide the move, so that with --agent it needs no member")
+      ->excludes("--split");
+  program.with_agent(command, [&](CLI::App&) { return drain_alone(program, all); });
+  add_deadline_flag(
+      command, flags.options,
+      "The host is taken away after this long: save its VMs in waves, by their label priority");
+  CLI::Option* const prepare = add_prepare_flag(
+      command, [&] { flags.options.set_prepare(true); },
+      "Move nothing, but keep a copy on a neighbour in step, so that a later drain takes seconds");
+  for (const char* of_the_drain :
+       {"--dry-run", "--split", "--deadline", "--to-disk", "--local", "--no-sharing"}) {
+    if (CLI::Option* const other = command.get_option_no_throw(of_the_drain))
+      prepare->excludes(other);
+  }
+}
+
+void add_migrate(Program& program) {
+  CLI::App& command = add_command(program.root(), "migrate", "Move a group of VMs to another host",
+                                  "caravan migrate web-0 web-1 --to h2\n"
+                                  "caravan migrate --label role=web");
+  MigrateFlags& flags = program.on<MigrateFlags>(command, migrate_vms);
+  add_labels(command, "--label", flags.labels,
+             "Move all VMs with this label, as one group from each host");
+  add_name(command, "vms", "VM", flags.move.vms, "The VMs to move together, from one host")
+      ->excludes("--label");
+  add_move_flags(command, flags.move);
+}
+
+}  // namespace
+
+void add_move_commands(Program& program) {
+  add_drain(program);
+  add_migrate(program);
+}
+
+}  // namespace caravan

@@ -1,0 +1,124 @@
+#include <algorithm>
+#include <set>
+
+#include "control/client/copies.h"
+#include "control/client/sightings.h"
+#include "control/client/vms.h"
+#include "registry/access.h"
+#include "registry/generation.h"
+#include "registry/inventory.h"
+#include "registry/keys.h"
+#include "registry/marks.h"
+
+namespace caravan {
+namespace {
+
+// Once every host has spoken, a VM is on its owner, in an open migration, or in a finding.
+Result<NamesByHost> possible_holders(const Client& client, const records::Vm& copy,
+                                     const std::optional<records::Vm>& record) {
+  const std::string& name = copy.name();
+  NamesByHost holders;
+  for (const std::string& host : std::set{copy.host(), record.value_or(copy).host()}) {
+    holders[host] = {name};
+    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+    for (const MigrationEntry& entry : open) {
+      const api::Migration& status = entry.record.status();
+      if (std::ranges::count(status.vms(), name) > 0)
+        holders[status.source()] = holders[status.destination()] = {name};
+    }
+  }
+  ASSIGN_OR_RETURN(Findings findings, read_findings(client.store(), {&copy, 1}));
+  for (const auto& [host, finding] : findings[name]) {
+    if (finding.has_copy()) holders[host] = {name};
+  }
+  holders.erase(copy.host());
+  return holders;
+}
+
+// A host that came to this generation with no memo, although others remember an earlier one.
+Result<std::string> find_wiped_host(Store& store, GenerationId generation) {
+  ASSIGN_OR_RETURN(const Snapshot heard, store.read({KeyRange::under(keys::heard())}));
+  std::string wiped;
+  bool remembered = false;
+  for (const std::string& host : names_under(heard, keys::heard())) {
+    if (heard.has(met_key(host, generation), kWithoutMemo)) wiped = host;
+    remembered |= heard.has(met_key(host, generation), "");
+  }
+  return remembered ? wiped : "";
+}
+
+// A host that was given up or wiped may have sent the VM on, to a host that only it knew of.
+Status check_nobody_passed_over(const Client& client, const std::string& name,
+                                const std::string& round) {
+  if (round.empty()) return ok();
+  const Result<MigrationEntry> recorded = client.registry().migration(round);
+  if (!absl::IsNotFound(recorded.status())) return recorded.status();
+  ASSIGN_OR_RETURN(const Recovery recovery, read_recovery(client.store()));
+  if (!recovery.given_up.empty()) {
+    return error(
+        Code::kFailedPrecondition,
+        "etcd has forgotten this copy's migration, and host {} was given up before it said "
+        "what became of {}: use --force if no machine can be running it",
+        recovery.given_up.front(), name);
+  }
+  ASSIGN_OR_RETURN(const std::string wiped, find_wiped_host(client.store(), recovery.id()));
+  if (wiped.empty()) return ok();
+  return error(Code::kFailedPrecondition,
+               "etcd has forgotten this copy's migration, and host {} is new or was wiped, so it "
+               "cannot say whether it sent {} to a host that etcd does not know: compare `caravan "
+               "host list` with your machines, and use --force if none can be running it",
+               wiped, name);
+}
+
+}  // namespace
+
+// The record is read first. Whatever makes the VM run on a host after that host has answered must
+// change the record, and then the agent refuses.
+Status revive_vm(const Client& client, const std::string& name, const std::string& host,
+                 bool force) {
+  if (!force) RETURN_IF_ERROR(check_nobody_awaited(client.store(), "revive a VM without --force"));
+  ASSIGN_OR_RETURN(const std::optional<records::Vm> record, client.registry().record_of(name));
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
+  ASSIGN_OR_RETURN(const api::VmList chosen, agent.find_copy(name));
+  RETURN_IF_ERROR(check_quarantined(chosen, name, host));
+  records::Vm copy;
+  copy.set_name(name);
+  copy.set_host(host);
+  copy.set_uid(chosen.copy().uid());
+  ASSIGN_OR_RETURN(const Snapshot marks, client.store().read(marks_against({&copy, 1})));
+
+  api::ReviveVmRequest request;
+  request.set_name(name);
+  request.set_recorded_epoch(record ? record->epoch() : 0);
+  request.set_known_epoch(displaced_up_to(marks, copy));
+  ASSIGN_OR_RETURN(const NamesByHost others, possible_holders(client, copy, record));
+  if (!force && others.empty() && is_local(chosen.copy().migration())) {
+    return error(Code::kFailedPrecondition,
+                 "this copy is from a local drain, whose other host may be running {}: use --force "
+                 "if it cannot be",
+                 name);
+  }
+  const auto find_copy = [&](const AgentClient& other, const AgentClient::Names&) {
+    return other.find_copy(name);
+  };
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, others, find_copy));
+  for (const auto& [other, found] : answers) {
+    if (!found.ok()) {
+      if (force || absl::IsNotFound(found.status())) continue;  // Then it has been deleted.
+      return error(
+          Code::kUnavailable,
+          "host {} does not answer, and may be running {}: start its agent, or use --force if "
+          "it is gone for good",
+          other, name);
+    }
+    RETURN_IF_ERROR(check_revivable_beside(*found, chosen, force));
+    if (found->copy().uid() == copy.uid())
+      request.set_known_epoch(std::max(request.known_epoch(), found->copy().epoch()));
+  }
+  if (!force) RETURN_IF_ERROR(check_nobody_passed_over(client, name, chosen.copy().migration()));
+  return client.registry().permit_revival(host, name, VmId{copy.uid()},
+                                          Epoch{request.recorded_epoch()},
+                                          [&] { return agent.revive_vm(request); });
+}
+
+}  // namespace caravan

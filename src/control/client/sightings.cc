@@ -1,0 +1,279 @@
+#include "control/client/sightings.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <set>
+
+#include "registry/generation.h"
+#include "registry/inventory.h"
+#include "registry/listing.h"
+#include "registry/ownership.h"
+
+namespace caravan {
+namespace {
+
+api::Vm unseen(const records::Vm& record, api::Vm::State state, const std::string& note) {
+  api::Vm vm;
+  vm.set_name(record.name());
+  vm.set_host(record.host());
+  vm.set_pages(record.pages());
+  vm.set_template_(record.template_name());
+  vm.set_state(state);
+  vm.set_note(note);
+  return vm;
+}
+
+api::Vm lost(const records::Vm& record) {
+  return unseen(record, api::Vm::LOST, "its host does not have it");
+}
+
+bool seems_lost(const Sighting& sighting) { return sighting.vm.state() == api::Vm::LOST; }
+
+Sighting sighting_in(const Result<AgentClient::Vms>& answer, const records::Vm& record) {
+  if (!answer.ok()) {
+    return {record, Sighting::Owner::kSilent,
+            unseen(record, api::Vm::UNKNOWN, "its host does not answer")};
+  }
+  const auto found = std::ranges::find(*answer, record.name(), &api::Vm::name);
+  if (found == answer->end()) return {record, Sighting::Owner::kDeniesIt, lost(record)};
+  Sighting sighting{record, Sighting::Owner::kKnowsIt, *found};
+  sighting.vm.set_host(record.host());
+  return sighting;
+}
+
+// An owner that is silent may have told the registry that it lacks the VM.
+Result<std::vector<Sighting>> ask_owners(const Client& client,
+                                         const std::vector<records::Vm>& records) {
+  NamesByHost names;
+  for (const records::Vm& record : records) names[record.host()].push_back(record.name());
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, names, &AgentClient::list_vms));
+
+  std::vector<records::Vm> unanswered = records;
+  std::erase_if(unanswered, [&](const records::Vm& vm) { return answers.at(vm.host()).ok(); });
+  ASSIGN_OR_RETURN(Findings findings, read_findings(client.store(), unanswered));
+  std::vector<Sighting> sightings;
+  sightings.reserve(records.size());
+  for (const records::Vm& record : records) {
+    sightings.push_back(sighting_in(answers.at(record.host()), record));
+    if (!findings.contains(record.name())) continue;
+    const records::Finding& said = findings.at(record.name())[record.host()];
+    if (said.word() == records::Finding::LACKS && same_place(said.record(), record) &&
+        said.copy().uid() != record.uid())
+      sightings.back().vm = lost(record);
+  }
+  return sightings;
+}
+
+// Of the hosts that were silent, those that still show signs of life in the registry.
+std::set<std::string> slow_hosts(const Client& client, const std::vector<Sighting>& sightings) {
+  std::set<std::string> hosts;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.owner == Sighting::Owner::kSilent) hosts.insert(sighting.record.host());
+  }
+  std::erase_if(hosts, [&](const std::string& name) {
+    const Result<HostEntry> host = client.registry().host(name);
+    return !host.ok() || !host->alive;
+  });
+  return hosts;
+}
+
+// The open migrations of the owners that have denied a VM.
+Result<std::vector<MigrationEntry>> migrations_of_deniers(const Client& client,
+                                                          const std::vector<Sighting>& sightings) {
+  std::set<std::string> hosts;
+  for (const Sighting& sighting : sightings) {
+    if (seems_lost(sighting)) hosts.insert(sighting.record.host());
+  }
+  std::vector<MigrationEntry> all;
+  for (const std::string& host : hosts) {
+    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+    all.insert(all.end(), open.begin(), open.end());
+  }
+  return all;
+}
+
+Result<std::map<std::string, Result<api::Host>>> ask_deniers(
+    const Client& client, const std::vector<Sighting>& sightings) {
+  NamesByHost deniers;
+  for (const Sighting& each : sightings) {
+    if (each.owner == Sighting::Owner::kDeniesIt) deniers.try_emplace(each.record.host());
+  }
+  return call_each_host(client, deniers, [](const AgentClient& agent, const AgentClient::Names&) {
+    return agent.get_host();
+  });
+}
+
+// Whether the destination has said that it has no copy left. It says so once for all the rounds.
+bool has_left_destination(const std::string& vm, const std::string& id,
+                          const std::vector<MigrationEntry>& open) {
+  return std::ranges::any_of(open, [&](const MigrationEntry& whole) {
+    return whole.record.status().id() == migration_of(id) && whole.kept &&
+           std::ranges::count(*whole.kept, vm) == 0;
+  });
+}
+
+// A VM is not lost while the other end of a migration may have a copy that is yet to run.
+void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& open) {
+  const std::string& name = sighting.record.name();
+  for (const MigrationEntry& entry : open) {
+    const api::Migration& status = entry.record.status();
+    const Account& account = entry.account;
+    const auto among = [&](const auto& names) { return std::ranges::count(names, name) > 0; };
+    const bool undecided = !account.state && among(status.vms()) && !among(account.confirmed);
+    if (!undecided && !among(account.unconfirmed) && !among(account.left_out) &&
+        !among(account.at_risk))
+      continue;
+    const bool at_source = sighting.record.host() == status.source();
+    if (!at_source && entry.source_deleted) continue;
+    // The source has said that its copy has left the quarantine, though others keep the record
+    // open.
+    if (!at_source && entry.ending && among(entry.ending->resolved_vms())) continue;
+    if (at_source && among(account.left_out) && has_left_destination(name, status.id(), open))
+      continue;
+    sighting.vm.set_state(api::Vm::UNKNOWN);
+    sighting.vm.set_migration(status.id());
+    sighting.vm.set_note(fmt::format("its host does not have it, but {} may, from migration {}",
+                                     at_source ? status.destination() : status.source(),
+                                     status.id()));
+    return;
+  }
+}
+
+// Where VMs that their owners lack may be.
+struct Doubts {
+  static Result<Doubts> read(const Client& client, const std::vector<Sighting>& sightings) {
+    Doubts doubts;
+    std::vector<records::Vm> denied;
+    for (const Sighting& each : sightings) {
+      if (seems_lost(each)) denied.push_back(each.record);
+    }
+    if (denied.empty()) return doubts;
+    // First, since a host has its copies recorded before it ceases to be awaited.
+    const Status heard = check_nobody_awaited(client.store(), "be called lost");
+    if (!absl::IsFailedPrecondition(heard)) RETURN_IF_ERROR(heard);
+    doubts.recovery = message_of(heard);
+    ASSIGN_OR_RETURN(doubts.open, migrations_of_deniers(client, sightings));
+    ASSIGN_OR_RETURN(doubts.findings, read_findings(client.store(), denied));
+    ASSIGN_OR_RETURN(doubts.deniers, ask_deniers(client, sightings));
+    return doubts;
+  }
+
+  void apply_to(Sighting& sighting) {
+    const auto doubt = [&](const std::string& why) {
+      sighting.vm.set_state(api::Vm::UNKNOWN);
+      sighting.vm.set_note("its host does not have it, but " + why);
+    };
+    // A save that cannot be opened does not say which VMs it has.
+    if (const Result<api::Host>& owner = deniers[sighting.record.host()];
+        owner.ok() && !owner->save_warnings().empty()) {
+      sighting.vm.set_note("its host does not have it, unless it was saved: " +
+                           absl::StrJoin(owner->save_warnings(), "; "));
+    }
+    if (!recovery.empty()) doubt("it " + recovery);
+    for (const auto& [host, finding] : findings[sighting.record.name()]) {
+      if (host != sighting.record.host() && finding.copy().uid() == sighting.record.uid())
+        doubt(fmt::format("{0} has a copy; see `caravan host show {0}`", host));
+    }
+    allow_for_copies(sighting, open);
+  }
+
+  std::string recovery;  // Who is awaited, if anybody is.
+  std::vector<MigrationEntry> open;
+  Findings findings;
+  std::map<std::string, Result<api::Host>> deniers;
+};
+
+// A VM that its owner denies may have moved, or been deleted, since its record was read, and an
+// owner that was silent may only be busy. So each of those is looked up once more. It is called
+// lost only if its record was the same before and after the denial.
+Result<std::vector<Sighting>> look(const Client& client, const std::vector<records::Vm>& records,
+                                   bool first_look) {
+  ASSIGN_OR_RETURN(std::vector<Sighting> sightings, ask_owners(client, records));
+  const auto slow = first_look ? slow_hosts(client, sightings) : std::set<std::string>();
+  // Before the records are read again, since a source takes a VM back before it closes its own.
+  ASSIGN_OR_RETURN(Doubts doubts, first_look ? Doubts() : Doubts::read(client, sightings));
+
+  std::map<std::string, Sighting> settled;
+  std::vector<records::Vm> doubtful;
+  for (Sighting& sighting : sightings) {
+    const std::string& name = sighting.record.name();
+    if (seems_lost(sighting) || slow.contains(sighting.record.host())) {
+      ASSIGN_OR_RETURN(const std::optional<records::Vm> record, client.registry().record_of(name));
+      if (!record) continue;
+      if (first_look || !same_place(*record, sighting.record)) {
+        doubtful.push_back(*record);
+        continue;
+      }
+      doubts.apply_to(sighting);
+    }
+    settled.emplace(name, sighting);
+  }
+  if (!doubtful.empty()) {
+    ASSIGN_OR_RETURN(sightings, look(client, doubtful, /*first_look=*/false));
+    for (const Sighting& sighting : sightings) settled.emplace(sighting.record.name(), sighting);
+  }
+
+  sightings.clear();
+  for (const records::Vm& record : records) {
+    if (auto found = settled.extract(record.name())) sightings.push_back(std::move(found.mapped()));
+  }
+  return sightings;
+}
+
+Result<Rosters> rosters_of(const Client& client, const std::set<std::string>& hosts) {
+  constexpr size_t kHostsAtOnce = 200;
+  constexpr size_t kCallsAtOnce = 4;
+  std::vector<std::vector<std::string>> batches;
+  for (const std::string& host : hosts) {
+    if (batches.empty() || batches.back().size() == kHostsAtOnce) batches.emplace_back();
+    batches.back().push_back(host);
+  }
+  const auto ask = [&](const auto& some) { return find_rosters(client.store(), some); };
+  Rosters all;
+  for (Result<Rosters>& some : map_in_parallel(batches, ask, kCallsAtOnce)) {
+    RETURN_IF_ERROR(some.status());
+    all.merge(*some);
+  }
+  return all;
+}
+
+}  // namespace
+
+Result<std::vector<Sighting>> look_for(const Client& client,
+                                       const std::vector<records::Vm>& records) {
+  return look(client, records, /*first_look=*/true);
+}
+
+// The VMs that are in no roster are those that are moving, new or lost.
+Result<std::vector<api::Vm>> survey(const Client& client, const std::vector<records::Vm>& records,
+                                    size_t most_asked) {
+  std::set<std::string> owners;
+  for (const records::Vm& vm : records) owners.insert(vm.host());
+  ASSIGN_OR_RETURN(Rosters rosters,
+                   owners.size() > most_asked ? rosters_of(client, owners) : Rosters());
+  std::vector<api::Vm> vms(records.size());
+  const auto place_of = [&](const std::string& name) {
+    return std::ranges::lower_bound(records, name, {}, &records::Vm::name);
+  };
+  for (auto& [host, roster] : rosters) {
+    for (api::Vm& listed : *roster.mutable_vms()) {
+      const auto record = place_of(listed.name());
+      if (record == records.end() || record->name() != listed.name() || record->host() != host)
+        continue;
+      listed.set_host(host);
+      listed.set_published(true);
+      vms[record - records.begin()].Swap(&listed);
+    }
+  }
+  std::vector<records::Vm> unlisted;
+  for (size_t i = 0; i < records.size(); ++i) {
+    if (!vms[i].published()) unlisted.push_back(records[i]);
+  }
+  ASSIGN_OR_RETURN(std::vector<Sighting> asked, look_for(client, unlisted));
+  for (Sighting& each : asked) vms[place_of(each.record.name()) - records.begin()].Swap(&each.vm);
+  std::erase_if(vms, [](const api::Vm& vm) { return vm.name().empty(); });
+  return vms;
+}
+
+}  // namespace caravan

@@ -1,0 +1,107 @@
+#include "control/fleet/site.h"
+
+#include "control/client/parallel.h"
+#include "control/fleet/placement.h"
+#include "registry/validation.h"
+
+namespace caravan {
+namespace {
+
+// A host that does not answer has refused nothing. Admission has the last word.
+void note_refusals(const Client& client, const api::Host& source,
+                   std::vector<const api::Host*> neighbours, api::Census& group) {
+  const Result<api::Census> real = client.agent(source).list_real_guests();
+  if (!real.ok()) return;
+  std::erase(neighbours, &source);
+  const auto answers = map_in_parallel(neighbours, [&](const api::Host* host) {
+    return client.agent(*host).check_guests(*real).value_or(api::Census());
+  });
+  auto& guests = *group.mutable_guests();
+  for (size_t i = 0; i < neighbours.size(); ++i) {
+    const std::string& host = neighbours[i]->name();
+    for (const api::Census::Guest& checked : answers[i].guests()) {
+      const auto guest = std::ranges::find(guests, checked.name(), &api::Census::Guest::name);
+      if (guest != guests.end() && checked.refused_by().contains(host))
+        (*guest->mutable_refused_by())[host] = printable(checked.refused_by().at(host));
+    }
+  }
+}
+
+}  // namespace
+
+Result<Fleet> read_fleet(const Client& client, const Selector& selector) {
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts,
+                   published_hosts(client, {.selector = selector, .with_neighbours = true}));
+  Fleet fleet;
+  for (api::Host& host : hosts) fleet[host.name()].Swap(&host);
+  return fleet;
+}
+
+Result<Fleet> read_neighbourhood(const Client& client, const std::string& host) {
+  ASSIGN_OR_RETURN(const HostEntry entry, client.registry().host(host));
+  const api::Host self = as_published(entry);
+  const Selector site = site_of(self).empty() ? Selector() : Selector{{"site", site_of(self)}};
+  ASSIGN_OR_RETURN(Fleet fleet, read_fleet(client, site));
+  const Neighbourhoods sites(fleet | std::views::values);
+  std::erase_if(fleet, [&](const auto& other) { return sites.of(other.second) != sites.of(self); });
+  return fleet;
+}
+
+Result<std::vector<api::Host>> pick_hosts(const Client& client,
+                                          const std::vector<std::string>& names,
+                                          const Selector& selector) {
+  if (names.empty() && selector.empty()) return invalid("name a host, or give --selector");
+  std::vector<api::Host> hosts;
+  std::set<std::string> seen;
+  for (const Result<HostEntry>& entry :
+       map_in_parallel(names, [&](const auto& name) { return client.registry().host(name); })) {
+    RETURN_IF_ERROR(entry.status());
+    if (seen.insert(entry->record.name()).second) hosts.push_back(as_published(*entry));
+  }
+  if (!names.empty()) return hosts;
+  ASSIGN_OR_RETURN(Fleet fleet, read_fleet(client, selector));
+  for (api::Host& host : fleet | std::views::values) {
+    if (matches(host, selector)) hosts.push_back(std::move(host));
+  }
+  if (!hosts.empty()) return hosts;
+  return error(Code::kNotFound, "no host matches the selector; see `caravan host list`");
+}
+
+Fleet with_live_figures(const Client& client, Fleet fleet) {
+  if (fleet.size() > kMostHostsAsked) return fleet;
+  std::vector<api::Host> alive;
+  for (const api::Host& host : fleet | std::views::values) {
+    if (host.state() != api::Host::UNREACHABLE) alive.push_back(host);
+  }
+  for (api::Host& host :
+       map_in_parallel(alive, [&](const api::Host& each) { return ask_agent(client, each); }))
+    fleet[host.name()].Swap(&host);
+  return fleet;
+}
+
+Surveys survey_hosts(const Client& client, Fleet& fleet, const std::vector<std::string>& names) {
+  const Neighbourhoods neighbourhoods(fleet | std::views::values);
+  std::map<Neighbourhoods::Key, std::vector<const api::Host*>> sites;
+  for (const api::Host& host : fleet | std::views::values) {
+    auto& site = sites[neighbourhoods.of(host)];
+    if (host.state() != api::Host::UNREACHABLE) site.push_back(&host);
+  }
+  auto answers = map_in_parallel(names, [&](const std::string& name) {
+    const api::Host& known = fleet.at(name);
+    const AgentClient agent = client.agent(known);  // The calls share its connection.
+    api::Host host = ask_agent(client, known);
+    api::Census group;
+    if (host.state() != api::Host::UNREACHABLE) group = agent.survey({}).value_or(api::Census());
+    if (host.vms_real() > 0)
+      note_refusals(client, known, sites.at(neighbourhoods.of(known)), group);
+    return std::pair(std::move(host), std::move(group));
+  });
+  Surveys surveys;
+  for (auto& [host, group] : answers) {
+    surveys[host.name()] = std::move(group);
+    fleet[host.name()].Swap(&host);
+  }
+  return surveys;
+}
+
+}  // namespace caravan

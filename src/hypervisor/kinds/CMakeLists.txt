@@ -1,0 +1,1 @@
+caravan_library(kinds USES caravan::disk caravan::qemu caravan::simulated)

@@ -1,0 +1,1 @@
+caravan_library(process USES caravan::hypervisor caravan::abi spdlog::spdlog)

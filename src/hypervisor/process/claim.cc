@@ -1,0 +1,163 @@
+#include "hypervisor/process/claim.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/random.h"
+
+namespace caravan {
+namespace {
+
+constexpr int64_t kPlaces = int64_t{1} << 32;
+constexpr int64_t kHosts = int64_t{1} << 30;
+constexpr int64_t kMarks = int64_t{1} << 31;  // Their ranges come after those of all hosts.
+
+int64_t agents_byte_of(const std::string& token) {
+  return HostClaim::tag_of(token) * (1 + kPlaces);
+}
+
+int64_t first_byte_of(const std::string& mark) {
+  return kHosts * (1 + kPlaces) + static_cast<int64_t>(hash_text(mark) % kMarks) * kHosts;
+}
+
+// Each opening has locks of its own.
+Result<Fd> open_common_file() { return open_file("/proc/self/ns/user", O_RDONLY); }
+Result<Fd> open_network_file() { return open_file("/proc/self/ns/net", O_RDONLY); }
+
+Result<Fd> open_folder(const std::filesystem::path& path) {
+  return open_file(path, O_RDONLY | O_DIRECTORY);
+}
+
+// The file cannot be written, so all locks are shared. One who needs to be alone takes the lock
+// first, and then looks for others.
+Status lock(const Fd& file, int64_t byte) {
+  struct flock range {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1
+  };
+  return ::fcntl(file.get(), F_OFD_SETLK, &range) == 0 ? ok() : os_error("cannot lock the host");
+}
+
+// The first byte of any one lock that others have in the range.
+Result<std::optional<int64_t>> find_lock(const Fd& file, int64_t first, int64_t end) {
+  if (first >= end) return std::nullopt;
+  struct flock range {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = first, .l_len = end - first
+  };
+  if (::fcntl(file.get(), F_OFD_GETLK, &range) != 0)
+    return os_error("cannot look at the host's locks");
+  if (range.l_type == F_UNLCK) return std::nullopt;
+  return std::max<int64_t>(range.l_start, first);
+}
+
+Result<bool> locked_by_others(const Fd& file, int64_t first, int64_t end) {
+  ASSIGN_OR_RETURN(const std::optional<int64_t> byte, find_lock(file, first, end));
+  return byte.has_value();
+}
+
+}  // namespace
+
+HostClaim::HostClaim(std::string token, std::filesystem::path folder, Marks marks, Fd file)
+    : token_(std::move(token)),
+      folder_(std::move(folder)),
+      marks_(std::move(marks)),
+      file_(std::move(file)),
+      agents_byte_(agents_byte_of(token_)) {}
+
+HostClaim::Tag HostClaim::tag_of(const std::string& token) {
+  return static_cast<Tag>(hash_text(token) % kHosts);
+}
+
+// Two of each mark are enough to show that there is more than one.
+Result<std::set<HostClaim::Tag>> HostClaim::tags_under(const Marks& marks) {
+  std::set<Tag> tags;
+  const Result<Fd> network = open_network_file();
+  if (!network.ok()) return tags;
+  for (const std::string& mark : marks) {
+    const int64_t first = first_byte_of(mark);
+    ASSIGN_OR_RETURN(const auto one, find_lock(*network, first, first + kHosts));
+    if (!one) continue;
+    ASSIGN_OR_RETURN(const auto lower, find_lock(*network, first, *one));
+    ASSIGN_OR_RETURN(const auto higher, find_lock(*network, *one + 1, first + kHosts));
+    tags.insert({*one - first, lower.value_or(higher.value_or(*one)) - first});
+  }
+  return tags;
+}
+
+Result<HostClaim::Place> HostClaim::place_of(int region_file) {
+  struct stat status {};
+  if (::fstat(region_file, &status) != 0) return os_error("cannot identify a VM's shared memory");
+  return static_cast<Place>(status.st_ino);
+}
+
+Result<HostClaim> HostClaim::take(const std::string& token, const std::filesystem::path& folder,
+                                  const Marks& marks) {
+  ASSIGN_OR_RETURN(Fd file, open_common_file());
+  HostClaim claim(token, folder, marks, std::move(file));
+  const int64_t byte = claim.agents_byte_;
+  RETURN_IF_ERROR(lock(claim.file_, byte));
+  ASSIGN_OR_RETURN(const bool taken, locked_by_others(claim.file_, byte, byte + 1));
+  if (taken) return another_agent();
+  if (Result<Fd> network = open_network_file(); network.ok() && lock(*network, byte).ok()) {
+    if (locked_by_others(*network, byte, byte + 1).value_or(false)) return another_agent();
+    claim.network_ = *std::move(network);
+  }
+  return claim;
+}
+
+Result<HostClaim::Share> HostClaim::share_for(int region_file) const {
+  ASSIGN_OR_RETURN(const Place place, place_of(region_file));
+  ASSIGN_OR_RETURN(Fd file, open_common_file());
+  const int64_t byte = agents_byte_ + 1 + place;
+  RETURN_IF_ERROR(lock(file, byte));
+  Share share;
+  share.own.push_back(std::move(file));
+  if (Result<Fd> folder = open_folder(folder_); folder.ok() && lock(*folder, byte).ok())
+    share.own.push_back(*std::move(folder));
+  if (!network_) return share;
+  ASSIGN_OR_RETURN(Fd network, open_network_file());
+  RETURN_IF_ERROR(lock(network, byte));
+  ASSIGN_OR_RETURN(share.marks, hold_marks());
+  share.own.push_back(std::move(network));
+  return share;
+}
+
+Result<std::shared_ptr<const Fd>> HostClaim::hold_marks() const {
+  HeldMarks& held = *held_marks_;
+  const MutexLock holding(held.mutex);
+  if (std::shared_ptr<const Fd> file = held.file.lock()) return file;
+  ASSIGN_OR_RETURN(Fd network, open_network_file());
+  for (const std::string& mark : marks_)
+    RETURN_IF_ERROR(lock(network, first_byte_of(mark) + tag_of(token_)));
+  auto file = std::make_shared<const Fd>(std::move(network));
+  held.file = file;
+  return file;
+}
+
+Result<bool> HostClaim::shared_beyond(const std::set<Place>& known) const {
+  const Result<Fd> folder = open_folder(folder_);
+  if (folder.ok() && shared_beyond(known, *folder).value_or(false)) return true;
+  if (network_ && shared_beyond(known, network_).value_or(false)) return true;
+  return shared_beyond(known, file_);
+}
+
+Result<bool> HostClaim::shared_beyond(const std::set<Place>& known, const Fd& file) const {
+  const int64_t places = agents_byte_ + 1;
+  int64_t first = places;
+  for (const Place place : known) {
+    ASSIGN_OR_RETURN(const bool shared, locked_by_others(file, first, places + place));
+    if (shared) return true;
+    first = places + place + 1;
+  }
+  return locked_by_others(file, first, places + kPlaces);
+}
+
+Status another_agent() {
+  return error(Code::kAlreadyExists,
+               "this host already has an agent: another agent of this host is still there; end it "
+               "first");
+}
+
+}  // namespace caravan

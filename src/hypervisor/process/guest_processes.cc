@@ -1,0 +1,172 @@
+#include "hypervisor/process/guest_processes.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+
+#include "hypervisor/process/instance.h"
+#include "hypervisor/process/orphans.h"
+
+namespace caravan {
+namespace {
+
+// An event's key is its process's, and this bit for an exit. The upper half of a process's key is
+// the descriptor of its doorbell, which stays open until the serving thread has heard of its exit.
+constexpr uint64_t kExited = 1;
+constexpr int kDoorbellShift = 32;
+
+void reset_doorbell(uint64_t event) {
+  if ((event & kExited) == 0) Doorbell::reset(static_cast<int>(event >> kDoorbellShift));
+}
+
+class Process final : public GuestProcess {
+ public:
+  Process(HostLock& lock, std::shared_ptr<GuestHandles> handles, Endpoint address)
+      : lock_(lock), handles_(std::move(handles)), address_(address) {}
+
+  // A handover rings several times, and one ring after the last change is enough.
+  void ring() override {
+    if (ring_due_->exchange(true)) return;
+    lock_.on_release([handles = handles_, due = ring_due_] {
+      *due = false;
+      handles->to_guest.ring();
+    });
+  }
+  void kill() override { handles_->process.kill(); }
+  bool dying() const override { return handles_->process.dying(); }
+  int pid() const override { return handles_->process.pid(); }
+  Endpoint address() const override { return address_; }
+
+ private:
+  HostLock& lock_;
+  std::shared_ptr<GuestHandles> handles_;
+  Endpoint address_;
+  const std::shared_ptr<std::atomic<bool>> ring_due_ = std::make_shared<std::atomic<bool>>();
+};
+
+}  // namespace
+
+GuestProcesses::GuestProcesses(GuestKinds kinds, HostLock& lock, const Arena& arena,
+                               const Spawner& spawner, GuestPorts& ports)
+    : ProcessBackend(std::move(kinds)),
+      lock_(lock),
+      arena_(arena),
+      spawner_(spawner),
+      ports_(ports),
+      epoll_(::epoll_create1(EPOLL_CLOEXEC)) {
+  CHECK(epoll_);
+}
+
+Result<std::unique_ptr<GuestProcess>> GuestProcesses::start_process(const std::shared_ptr<Vm>& vm) {
+  Result<GuestPorts::Listener> listener;
+  Result<GuestHandles> handles;
+  const uint16_t saved_port = vm->saved ? vm->saved->address.port() : 0;
+  lock_.unlocked([&, copies = take_newcomers(), id = vm->metadata().id,
+                  port = vm->output().address().port()] {
+    if (saved_port != 0) listener = ports_.listen_again(saved_port);
+    if (!listener.ok())
+      listener = port == 0 ? ports_.listen(id, copies) : ports_.listen_again(port);
+    handles = listener.ok() ? spawn(*vm, listener->socket) : listener.status();
+    if (!handles.ok() && port != 0)
+      spdlog::warn("VM {} gets no new process yet: {}", vm->name(), message_of(handles.status()));
+  });
+  RETURN_IF_ERROR(handles.status());
+  return watch(vm, *std::move(handles), Endpoint::of_socket(listener->socket), listener->lease);
+}
+
+void GuestProcesses::adopt(Orphans& orphans, Hypervisor& hypervisor) {
+  for (Orphans::Guest& guest : std::exchange(orphans.guests, {})) {
+    const std::shared_ptr<Vm> vm = take_over(hypervisor, std::move(*guest.region));
+    if (!vm) continue;
+    const Endpoint address = vm->output().address();
+    ProcessGuest::of(*vm).attach(
+        watch(vm, std::move(guest.handles), address, ports_.lease(address.port())));
+    ProcessGuest::of(*vm).listen_at(ports_.address(address.port()));
+  }
+  if (!hypervisor.vms().empty()) spdlog::info("adopted {} VMs", hypervisor.vms().size());
+  hypervisor.finish_adoption();
+}
+
+Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) const {
+  ASSIGN_OR_RETURN(Doorbell to_guest, Doorbell::create());
+  ASSIGN_OR_RETURN(Doorbell from_guest, Doorbell::create());
+  ASSIGN_OR_RETURN(const ProcessHandle agent, ProcessHandle::open(::getpid()));
+  const int region = ProcessGuest::of(vm).region().fd();
+  ASSIGN_OR_RETURN(const HostClaim::Share share, spawner_.claim.share_for(region));
+  // In the order of GuestFd.
+  std::vector<int> descriptors = {arena_.frames_file().fd(),
+                                  arena_.ledger_file().fd(),
+                                  region,
+                                  to_guest.fd(),
+                                  from_guest.fd(),
+                                  listener.get(),
+                                  agent.fd()};
+  for (const Fd& part : share.own) descriptors.push_back(part.get());
+  if (share.marks) descriptors.push_back(share.marks->get());
+  ASSIGN_OR_RETURN(ProcessHandle process,
+                   spawner_.spawn(kind_of(vm.execution().boot()).command(), {"--vm", vm.name()},
+                                  std::move(descriptors)));
+  return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest), share.marks};
+}
+
+std::unique_ptr<GuestProcess> GuestProcesses::watch(const std::shared_ptr<Vm>& vm,
+                                                    GuestHandles handles, Endpoint address,
+                                                    GuestPorts::Lease port) {
+  const uint64_t key =
+      static_cast<uint64_t>(handles.from_guest.fd()) << kDoorbellShift | (next_key_ += 2);
+  const auto shared = std::make_shared<GuestHandles>(std::move(handles));
+  watched_[key] = {vm, shared, std::move(port)};
+  for (const auto& [fd, tag] :
+       {std::pair(shared->from_guest.fd(), key), std::pair(shared->process.fd(), key | kExited)}) {
+    epoll_event event{.events = EPOLLIN, .data = {.u64 = tag}};
+    CHECK(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0);
+  }
+  return std::make_unique<Process>(lock_, shared, address);
+}
+
+void GuestProcesses::serve(Hypervisor& hypervisor) {
+  ::pthread_setname_np(::pthread_self(), "guests");
+  std::array<epoll_event, 64> events{};
+  const Locked locked(lock_);
+  for (Instant next_tick = Clock::now();;) {
+    const bool untidy = hypervisor.tidy_some();
+    if (untidy) lock_.yield();
+    int count = 0;
+    lock_.unlocked([&] {
+      const auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_tick - Clock::now());
+      count = ::epoll_wait(epoll_.get(), events.data(), events.size(),
+                           untidy ? 0 : std::max(0, static_cast<int>(wait.count())));
+      for (int i = 0; i < count; ++i) reset_doorbell(events[i].data.u64);
+    });
+    for (int i = 0; i < count; ++i) dispatch(hypervisor, events[i].data.u64);
+    if (Clock::now() >= next_tick) {
+      hypervisor.tick();
+      next_tick = Clock::now() + Hypervisor::kTickInterval;
+    }
+  }
+}
+
+void GuestProcesses::dispatch(Hypervisor& hypervisor, uint64_t event) {
+  const auto found = watched_.find(event & ~kExited);
+  if (found == watched_.end()) return;
+  const std::shared_ptr<GuestHandles> handles = found->second.handles;
+  const std::shared_ptr<Vm> vm = found->second.vm.lock();
+  if ((event & kExited) == 0) {
+    if (vm) hypervisor.guest_signalled(*vm);
+    return;
+  }
+
+  watched_.erase(found);
+  ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, handles->from_guest.fd(), nullptr);
+  ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, handles->process.fd(), nullptr);
+  handles->process.reap();
+  if (!vm) return;
+  if (vm->metadata().standing != Standing::kGone)
+    spdlog::warn("the process of VM {} has died", vm->name());
+  report_exit(hypervisor, *vm);
+}
+
+}  // namespace caravan

@@ -1,0 +1,140 @@
+#include "member/client.h"
+
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <map>
+#include <thread>
+
+#include "base/notifier.h"
+#include "security/dialling.h"
+#include "security/grpc_security.h"
+
+namespace caravan::member {
+namespace {
+
+constexpr Duration kDescribe = 4s;
+constexpr Duration kChange = 15s;
+// etcd cannot defragment while it gives a snapshot, and answers nobody while it waits to.
+constexpr int kStallSeconds = 10;
+
+Result<std::shared_ptr<grpc::Channel>> channel_to_member(const std::string& url,
+                                                         const Security& security) {
+  absl::string_view address = absl::StripSuffix(url, "/");
+  if (!absl::ConsumePrefix(&address, security ? "https://" : "http://"))
+    return invalid("{} must begin with {}", url, security ? "https://" : "http://");
+  ASSIGN_OR_RETURN(const HostPort member, HostPort::parse(std::string(address)));
+  const auto own = security ? security->credentials() : nullptr;
+  return channel_to(member,
+                    own ? grpc::SslCredentials({own->authority, own->key, own->certificate})
+                        : grpc::InsecureChannelCredentials(),
+                    direct_channel_arguments(kChange));
+}
+
+std::vector<View> describe_all(const std::vector<std::string>& urls, const Security& security) {
+  std::vector<std::future<View>> answers;
+  for (const std::string& url : urls) {
+    answers.push_back(
+        std::async(std::launch::async, [&] { return MemberClient(url, security).describe(); }));
+  }
+  std::vector<View> views;
+  for (std::future<View>& answer : answers) views.push_back(answer.get());
+  return views;
+}
+
+}  // namespace
+
+MemberClient::MemberClient(std::string url, const Security& security)
+    : url_(std::move(url)), channel_(channel_to_member(url_, security)) {}
+
+template <typename Request, typename Response>
+Result<Response> MemberClient::call(grpc::Status (Member::Stub::*method)(grpc::ClientContext*,
+                                                                         const Request&, Response*),
+                                    const Request& request, Duration patience) {
+  RETURN_IF_ERROR(channel_.status());
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + patience);
+  Response response;
+  RETURN_IF_ERROR(from_grpc((Member::Stub(*channel_).*method)(&context, request, &response)));
+  return response;
+}
+
+View MemberClient::describe() {
+  const Result<View> answer = call(&Member::Stub::Describe, Nothing(), kDescribe);
+  View view = answer.value_or(View());
+  view.set_url(url_);
+  if (absl::IsUnimplemented(answer.status())) {
+    view.set_detail("it is a bare etcd, which `caravan etcd serve` must replace");
+  } else if (!answer.ok()) {
+    view.set_detail(message_of(answer.status()));
+  }
+  return view;
+}
+
+Status MemberClient::snapshot(const Sink& sink) {
+  RETURN_IF_ERROR(channel_.status());
+  grpc::ClientContext context;
+  Member::Stub stub(*channel_);
+  return drain(context, *stub.Snapshot(&context, Nothing()), sink);
+}
+
+Status MemberClient::add_seat(const Seat& seat) {
+  return call(&Member::Stub::AddSeat, seat, kChange).status();
+}
+
+Status MemberClient::remove_seat(const Seat& seat) {
+  return call(&Member::Stub::RemoveSeat, seat, kChange).status();
+}
+
+Status MemberClient::defragment() {
+  return call(&Member::Stub::Defragment, Nothing(), kMaintenance).status();
+}
+
+std::vector<View> survey(const std::vector<std::string>& urls, const Security& security) {
+  return with_the_rest(describe_all(urls, security), security);
+}
+
+std::vector<View> with_the_rest(std::vector<View> views, const Security& security) {
+  std::map<std::string, std::string> unasked;  // Their URLs, by name. A newcomer has neither.
+  for (const View& view : views) {
+    for (const Seat& seat : view.seats()) {
+      if (!seat.client_urls().empty()) unasked[seat.name()] = seat.client_urls(0);
+    }
+  }
+  const auto name_the_silent = [&] {
+    for (View& view : views) {
+      for (const auto& [name, url] : unasked) {
+        if (view.name().empty() && view.url() == url) view.set_name(name);
+      }
+    }
+  };
+  name_the_silent();
+  for (const View& view : views) unasked.erase(view.name());
+  std::vector<std::string> more;
+  for (const auto& [name, url] : unasked) more.push_back(url);
+  std::ranges::move(describe_all(more, security), std::back_inserter(views));
+  name_the_silent();
+  std::ranges::stable_sort(views, {}, &View::name);
+  return views;
+}
+
+Status drain(grpc::ClientContext& context, grpc::ClientReader<Chunk>& stream, const Sink& sink) {
+  std::atomic<int> idle_s = 0;
+  Notifier over;
+  const std::jthread watching([&] {
+    while (over.wait(1s) && ++idle_s <= kStallSeconds) continue;
+    context.TryCancel();
+  });
+  Status taken;
+  for (Chunk chunk; taken.ok() && stream.Read(&chunk); idle_s = 0) taken = sink(chunk.bytes());
+  if (!taken.ok()) context.TryCancel();
+  const Status ended = from_grpc(stream.Finish());
+  over.close();
+  taken.Update(absl::IsCancelled(ended) ? error(Code::kUnavailable, "the snapshot stalled")
+                                        : ended);
+  return taken;
+}
+
+}  // namespace caravan::member

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+#include <grpcpp/channel.h>
+
+#include <memory>
+#include <string>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "member/snapshot.h"
+#include "proto/member.pb.h"
+
+namespace caravan::member {
+
+// What a member asks of its own etcd, over the socket. Thread-safe.
+class LocalEtcd {
+ public:
+  // The token is its administrator's, for data of 0.1.0 that has yet to be upgraded.
+  LocalEtcd(const std::string& socket, std::string token);
+
+  // Succeeds only if this etcd has every write that was confirmed before the call.
+  Status catch_up();
+  // Fills in all that etcd knows.
+  Status describe(View& view);
+  Result<Place> place();
+  Status snapshot(const Sink& sink);
+
+  Result<uint64_t> cluster_id();
+  // These two are for a snapshot, which may be of a full etcd, or from before generations.
+  Status make_room_if_full();
+  Status mark_restored();
+
+  Status add_seat(const Seat& seat);
+  Status remove_seat(const Seat& seat);
+
+  Status compact(int64_t revision);
+  Status defragment();
+  Status clear_full_alarm();
+
+ private:
+  template <typename Response>
+  Result<Response> call(const std::string& method, const google::protobuf::Message& request,
+                        Duration patience);
+
+  const std::shared_ptr<grpc::Channel> channel_;
+  const std::string token_;
+};
+
+}  // namespace caravan::member

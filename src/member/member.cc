@@ -1,0 +1,349 @@
+#include "member/member.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <openssl/sha.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <future>
+
+#include "agent/web/scrape.h"
+#include "base/http/http_server.h"
+#include "base/notifier.h"
+#include "base/process.h"
+#include "base/random.h"
+#include "member/child.h"
+#include "member/client.h"
+#include "member/folder.h"
+#include "member/health.h"
+#include "member/joining_service.h"
+#include "member/notes.h"
+#include "member/peer_port.h"
+#include "member/renewer.h"
+#include "member/service.h"
+#include "member/upkeep.h"
+#include "registry/etcd_socket.h"
+#include "security/grpc_security.h"
+
+namespace caravan::member {
+namespace {
+
+using Step = Verdict::Step;
+
+constexpr Duration kGuardPause = 200ms;
+constexpr Duration kStartPause = 5ms;
+constexpr Duration kUpkeepPause = 1s;
+// How long a member whose etcd could not go first leaves the others to work without it.
+constexpr Duration kStandAside = 30s;
+constexpr int kFirstSignalCode = 128;
+
+class Process {
+ public:
+  Process(const Options& options, Folder folder, const std::string& key, Fd endings)
+      : options_(options),
+        folder_(std::move(folder)),
+        endings_(std::move(endings)),
+        etcd_(folder_.socket(), EtcdSocket::administrators_token(key)),
+        store_(std::make_shared<EtcdSocket>(folder_.socket())),
+        notes_(folder_.path(), *store_, options.security),
+        renewer_(*store_, options.security, options.certs) {}
+
+  // CANCELLED if it was asked to end.
+  Status run();
+
+ private:
+  Status serve();
+  Result<Verdict> guard(Disk& disk, Instant deadline);
+  Result<std::string> take_new_seat(const std::string& through);
+  Result<FirstStart> prepare(const Verdict& verdict, const Disk& disk);
+  Result<int> watch_etcd();
+  void tend(Notifier& over);
+  bool open();
+  Status finish_start();
+  Status open_registry();
+
+  View describe();
+  Status check_ready();
+  void enter(View::State state, const std::string& detail);
+  Status pause(Duration time) const;
+
+  const Options& options_;
+  const Folder folder_;
+  const Fd endings_;
+  std::optional<Child> child_;  // It outlives our connections, which would hold up its end.
+  LocalEtcd etcd_;
+  const std::shared_ptr<EtcdSocket> store_;
+  Notes notes_;
+  Renewer renewer_;
+
+  Mutex mutex_;
+  View::State state_ GUARDED_BY(mutex_) = View::STARTING;
+  std::string detail_ GUARDED_BY(mutex_) = "it has only just started";
+};
+
+Status Process::run() {
+  RegistryServer server(
+      store_, options_.security,
+      {.ready = [&] { return check_ready(); },
+       .unlock_etcd = [&] { return store_->unlock(folder_.run() / Folder::kKeyName); },
+       .open = [&] { return open_registry(); },
+       .note_host = [&](const std::string& host) { notes_.note_host(host); },
+       .note_certificate =
+           [&](const Certificate& shown, const grpc::ServerContext& call) {
+             if (Renewer::is_ripe(shown))
+               renewer_.note(shown, peer_certificate(call.auth_context().get()));
+           }});
+  server.add(make_joining_service(server, options_.certs));
+  server.add(make_service(server, etcd_, [&] { return describe(); }));
+  RETURN_IF_ERROR(server.listen(options_.listen));
+  HttpServer http({});
+  if (options_.http) {
+    const auto metrics = [&](const std::string&) {
+      View view = describe();
+      if (view.state() == View::WORKING) view.set_awaited_hosts(count_awaited(*store_).value_or(0));
+      return HttpReply{metrics_of(view, server.calls()), Scrape::kContentType};
+    };
+    http.get("/metrics", metrics, HttpServer::Names::kAny);
+    RETURN_IF_ERROR(http.start(*options_.http).status());
+  }
+  return serve();
+}
+
+Status Process::serve() {
+  ASSIGN_OR_RETURN(Disk disk, folder_.inspect());
+  for (Instant deadline = kNever;;) {
+    ASSIGN_OR_RETURN(const Verdict verdict, guard(disk, deadline));
+    ASSIGN_OR_RETURN(const FirstStart first, prepare(verdict, disk));
+    enter(View::STARTING, "its etcd has yet to catch up");
+    ::unlink(folder_.socket().c_str());
+    ASSIGN_OR_RETURN(Child started,
+                     Child::start(etcd_command(options_, first), folder_.run(), folder_.lock()));
+    child_.emplace(std::move(started));
+    ASSIGN_OR_RETURN(const int code, watch_etcd());
+    RETURN_IF_ERROR(folder_.check_room());
+    // A leader that knows a member to have had more of the log makes that member's etcd panic.
+    const bool blames_disk = verdict.step == Step::kFollow ||
+                             (verdict.step == Step::kLead && disk.holds() == Disk::LOG &&
+                              !options_.peers.others.empty());
+    if (!blames_disk || code >= kFirstSignalCode || check_ready().ok())
+      return error(Code::kInternal, "etcd ended with code {}; its log, above, says why", code);
+    spdlog::warn("etcd cannot start from this folder, which is old or damaged");
+    // The cause may lie elsewhere and pass, and the others may need this folder after all.
+    deadline = Clock::now() + kStandAside;
+    disk.Clear();
+    disk.set_holds(Disk::RUIN);
+  }
+}
+
+Result<Verdict> Process::guard(Disk& disk, Instant deadline) {
+  const Peers& peers = options_.peers;
+  std::unique_ptr<PeerPort> port;
+  if (!peers.others.empty()) {
+    ASSIGN_OR_RETURN(port,
+                     PeerPort::open(options_.peer_ip(), peers.self.port, options_.security, disk));
+  } else if (disk.holds() == Disk::RUIN) {
+    return invalid(
+        "{} has data but no sound log; restore a snapshot, which `caravan etcd "
+        "snapshot --data-dir` can make of it",
+        folder_.path().string());
+  }
+  while (true) {
+    if (disk.holds() == Disk::LOG && folder_.take_voucher()) {
+      spdlog::warn("an operator has vouched for this member's disk");
+      return Verdict{Step::kLead};
+    }
+    std::vector<std::future<Sighting>> looks;
+    for (const Peer& peer : peers.others)
+      looks.push_back(std::async(std::launch::async, look_at, peer, options_.security));
+    std::vector<Sighting> others;
+    for (std::future<Sighting>& look : looks) others.push_back(look.get());
+    Verdict verdict = judge(peers.self.name, disk, others);
+    if (verdict.step == Step::kWait) {
+      if (Clock::now() > deadline)
+        return error(Code::kInternal, "etcd did not start; its log, above, says why");
+      enter(View::WAITING, verdict.text);
+      RETURN_IF_ERROR(pause(kGuardPause));
+    } else if (verdict.step == Step::kPledge) {
+      ASSIGN_OR_RETURN(disk, folder_.pledge(disk, verdict.text, peers));
+      if (port) port->show(disk);
+    } else if (verdict.step != Step::kRejoin) {
+      return verdict;
+    } else if (const Result<std::string> members = take_new_seat(verdict.text); members.ok()) {
+      return Verdict{Step::kRejoin, *members};
+    } else {
+      enter(View::WAITING, "it needs a new seat: " + message_of(members.status()));
+      RETURN_IF_ERROR(pause(kGuardPause));
+    }
+  }
+}
+
+// A seat's votes and acknowledgements went with its disk, so only a new seat is honest. This gives
+// the cluster's members as etcd takes them. After a failure it can be called again.
+Result<std::string> Process::take_new_seat(const std::string& through) {
+  const Peers& peers = options_.peers;
+  RETURN_IF_ERROR(folder_.check_room());
+  MemberClient other(through, options_.security);
+  const auto look = [&]() -> Result<View> {
+    View view = other.describe();
+    if (view.state() == View::WORKING) return view;
+    return error(Code::kUnavailable, "{} has stopped working", through);
+  };
+  ASSIGN_OR_RETURN(View cluster, look());
+  if (cluster.listed() != peers.all().size()) {
+    return invalid(
+        "the --members of {} lists {}, and this one's {}; to change the number of members, restore "
+        "a snapshot on the new ones",
+        cluster.name(), cluster.listed(), peers.all().size());
+  }
+  ASSIGN_OR_RETURN(const Seat* old, seat_of(peers, cluster));
+  if (old != nullptr) {
+    // Two machines that had one name would unseat each other for ever.
+    for (const std::string& url : old->client_urls()) {
+      if (url != options_.registry_url() &&
+          MemberClient(url, options_.security).describe().state() == View::WORKING) {
+        return invalid("a member of this name works at {}", url);
+      }
+    }
+    spdlog::warn("giving up the seat {:x}, whose data this member lacks", old->id());
+    RETURN_IF_ERROR(other.remove_seat(*old));
+  }
+  RETURN_IF_ERROR(folder_.set_outdated_aside());
+  Seat seat;
+  seat.add_peer_urls(peers.self.url());
+  RETURN_IF_ERROR(other.add_seat(seat));
+  // etcd asks any one member for the list, and ends if that has yet to hear of the new seat. A
+  // member that describes itself catches up first.
+  survey({through}, options_.security);
+  ASSIGN_OR_RETURN(cluster, look());
+  Peers seated = peers;
+  std::erase_if(seated.others, [&](const Peer& peer) {
+    return std::ranges::none_of(cluster.seats(), [&](const Seat& each) {
+      return std::ranges::count(each.peer_urls(), peer.url()) > 0;
+    });
+  });
+  return seated.to_string();
+}
+
+Result<FirstStart> Process::prepare(const Verdict& verdict, const Disk& disk) {
+  if (verdict.step == Step::kRejoin) return FirstStart{verdict.text};
+  if (disk.holds() == Disk::PLEDGE) RETURN_IF_ERROR(folder_.unpack(disk, options_.peers));
+  return FirstStart{options_.peers.to_string(), disk.token()};
+}
+
+// Gives etcd's exit code.
+Result<int> Process::watch_etcd() {
+  Notifier over;
+  const std::jthread tending([&] { tend(over); });
+  const absl::Cleanup stop = [&] { over.close(); };
+  std::array<pollfd, 2> events{{{endings_.get(), POLLIN}, {child_->ended(), POLLIN}}};
+  while (::poll(events.data(), events.size(), -1) <= 0) continue;
+  RETURN_IF_ERROR(pause(0s));
+  return child_->wait();
+}
+
+void Process::tend(Notifier& over) {
+  while (!open()) {
+    if (!over.wait(kStartPause)) return;
+  }
+  Upkeep upkeep(etcd_, options_.security, [&] { return describe(); });
+  Status last;
+  while (over.wait(kUpkeepPause)) {
+    Status outcome = upkeep.step();
+    outcome.Update(notes_.tend());
+    outcome.Update(renewer_.renew_some());
+    if (!outcome.ok() && std::exchange(last, outcome) != outcome)
+      spdlog::warn("upkeep: {}", message_of(outcome));
+  }
+}
+
+bool Process::open() {
+  // A channel that finds no socket backs off for longer than etcd takes to start.
+  if (::access(folder_.socket().c_str(), F_OK) != 0 || !etcd_.catch_up().ok()) return false;
+  const Status opened = finish_start();
+  if (opened.ok())
+    enter(View::WORKING, "");
+  else
+    enter(View::STARTING, "it cannot finish its start: " + message_of(opened));
+  return opened.ok();
+}
+
+Status Process::finish_start() {
+  if (::access(folder_.restored().c_str(), F_OK) == 0) {
+    RETURN_IF_ERROR(etcd_.make_room_if_full());
+    RETURN_IF_ERROR(etcd_.mark_restored());
+  }
+  ASSIGN_OR_RETURN(const Place place, etcd_.place());
+  // While another member replaces itself, the cluster has a seat too few.
+  if (place.seats() >= options_.peers.all().size()) RETURN_IF_ERROR(folder_.note_place(place));
+  return folder_.settle();
+}
+
+Status Process::open_registry() {
+  return notes_.open([&]() -> Result<MemberStart> {
+    const Result<uint64_t> cluster = etcd_.cluster_id();
+    if (!cluster.ok()) return error(Code::kUnavailable, "etcd: {}", message_of(cluster.status()));
+    // A lone member has nobody to tell it whether a copy of its folder is the latest.
+    const uint64_t copy = options_.peers.others.empty() ? folder_.birth() : 0;
+    const std::string key = options_.security ? options_.security->credentials()->key : "";
+    std::array<unsigned char, SHA256_DIGEST_LENGTH> secret{};
+    SHA256(reinterpret_cast<const unsigned char*>(key.data()), key.size(), secret.data());
+    return MemberStart{*cluster ^ copy, {secret.begin(), secret.end()}, fresh_seed()};
+  });
+}
+
+View Process::describe() {
+  View view;
+  view.set_name(options_.peers.self.name);
+  view.set_url(options_.registry_url());
+  view.set_quota_bytes(options_.quota_bytes);
+  view.set_listed(options_.peers.all().size());
+  {
+    const MutexLock lock(mutex_);
+    view.set_state(state_);
+    view.set_detail(detail_);
+  }
+  if (view.state() != View::WORKING) return view;
+  if (const Status asked = etcd_.describe(view); !asked.ok()) {
+    view.set_state(View::NO_LEADER);
+    view.set_detail("its etcd does not answer: " + message_of(asked));
+  }
+  return view;
+}
+
+Status Process::check_ready() {
+  const MutexLock lock(mutex_);
+  if (state_ == View::WORKING) return ok();
+  return error(Code::kUnavailable, "the member {} is not ready: {}", options_.peers.self.name,
+               detail_);
+}
+
+void Process::enter(View::State state, const std::string& detail) {
+  const MutexLock lock(mutex_);
+  state_ = state;
+  if (std::exchange(detail_, detail) == detail) return;
+  if (state == View::WORKING) return spdlog::info("serving at {}", options_.registry_url());
+  spdlog::info("{}: {}", state == View::WAITING ? "waiting" : "starting", detail);
+}
+
+Status Process::pause(Duration time) const {
+  return wait_for(endings_.get(), POLLIN, time) ? error(Code::kCancelled, "asked to end") : ok();
+}
+
+}  // namespace
+
+Status run_member(const Options& options, const sigset_t& endings) {
+  RETURN_IF_ERROR(check_certificate(options));
+  allow_all_descriptors();
+  Fd signals(::signalfd(-1, &endings, SFD_CLOEXEC));
+  if (!signals) return os_error("cannot wait for signals");
+  ASSIGN_OR_RETURN(Folder folder, Folder::open(options.data_dir));
+  RETURN_IF_ERROR(folder.check_place(options.peers));
+  ASSIGN_OR_RETURN(const std::string key, folder.make_key());
+  const Status outcome = Process(options, std::move(folder), key, std::move(signals)).run();
+  return absl::IsCancelled(outcome) ? ok() : outcome;
+}
+
+}  // namespace caravan::member

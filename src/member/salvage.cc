@@ -1,0 +1,58 @@
+#include "member/salvage.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <poll.h>
+
+#include "base/socket.h"
+#include "member/child.h"
+#include "member/folder.h"
+#include "member/local_etcd.h"
+#include "member/options.h"
+#include "member/wal.h"
+#include "registry/etcd_socket.h"
+
+namespace caravan::member {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Empty if etcd cannot start on it.
+Result<std::optional<Saved>> replay(const Folder& copy, const fs::path& file) {
+  ASSIGN_OR_RETURN(const Disk disk, copy.inspect());
+  if (disk.holds() != Disk::LOG) return std::nullopt;
+  RETURN_IF_ERROR(commit_whole_wal(copy.wal()));
+  ASSIGN_OR_RETURN(const std::string key, copy.make_key());
+  Options alone{.quota_bytes = Options::kMostQuotaBytes};
+  ASSIGN_OR_RETURN(alone.peers, Peers::parse("copy=127.0.0.1:1", "copy", /*tls=*/false));
+  std::vector<std::string> command = etcd_command(alone, {alone.peers.to_string()});
+  command.insert(command.end(),
+                 {"--force-new-cluster", "--log-level=error", "--enable-grpc-gateway=false"});
+  ASSIGN_OR_RETURN(const Child child, Child::start(command, copy.run(), copy.lock()));
+  LocalEtcd etcd(copy.socket(), EtcdSocket::administrators_token(key));
+  while (!etcd.catch_up().ok()) {
+    if (wait_for(child.ended(), POLLIN, 20ms)) return std::nullopt;
+  }
+  return save_snapshot(file, [&](const Sink& sink) { return etcd.snapshot(sink); });
+}
+
+}  // namespace
+
+Result<Salvaged> salvage(const fs::path& data_dir, const fs::path& file) {
+  std::error_code failure;
+  if (!fs::exists(data_dir / "member", failure))
+    return invalid("{} holds no member's data", data_dir.string());
+  ASSIGN_OR_RETURN(const Folder folder, Folder::open(data_dir));
+  ASSIGN_OR_RETURN(const Folder copy, Folder::open(folder.run() / Folder::kScratchName));
+  const absl::Cleanup remove = [&] { fs::remove_all(copy.path(), failure); };
+  fs::copy(folder.path() / "member", copy.path() / "member", fs::copy_options::recursive, failure);
+  if (failure) {
+    return error(Code::kInternal, "cannot copy the member's data to {}: {}", copy.path().string(),
+                 failure.message());
+  }
+  ASSIGN_OR_RETURN(const std::optional<Saved> whole, replay(copy, file));
+  if (whole) return Salvaged{*whole};
+  ASSIGN_OR_RETURN(const Saved part, save_snapshot(file, snapshot_of_database(folder.database())));
+  return Salvaged{part, /*has_log=*/false};
+}
+
+}  // namespace caravan::member

@@ -1,0 +1,78 @@
+#include "member/service.h"
+
+#include "proto/member.grpc.pb.h"
+#include "registry/generation.h"
+#include "security/grpc_security.h"
+
+namespace caravan::member {
+namespace {
+
+using Context = grpc::ServerContext;
+using Role = Principal::Role;
+
+class Service final : public Member::Service {
+ public:
+  Service(RegistryServer& server, LocalEtcd& etcd, std::function<View()> describe)
+      : server_(server), etcd_(etcd), describe_(std::move(describe)) {}
+
+  grpc::Status Describe(Context*, const Nothing*, View* view) override {
+    return serve({Role::kEtcd, Role::kOperator, Role::kDrainer, Role::kViewer}, [&] {
+      *view = describe_();
+      const Caller caller = server_.admit_without_etcd().value_or(Caller());
+      if (view->state() != View::WORKING || (caller && caller->role == Role::kEtcd)) return ok();
+      const Status admitted = server_.admit().status();
+      if (admitted.ok()) view->set_awaited_hosts(count_awaited(*server_.store()).value_or(0));
+      view->set_awaits_upgrade(absl::IsUnimplemented(admitted));
+      if (absl::IsUnavailable(admitted)) view->set_state(View::NO_LEADER);
+      view->set_detail(message_of(admitted));
+      return absl::IsUnauthenticated(admitted) ? admitted : ok();
+    });
+  }
+
+  grpc::Status Snapshot(Context*, const Nothing*, grpc::ServerWriter<Chunk>* stream) override {
+    return serve({Role::kOperator}, [&] {
+      RETURN_IF_ERROR(server_.admit().status());
+      return etcd_.snapshot([&](std::string_view bytes) {
+        Chunk chunk;
+        chunk.set_bytes(bytes.data(), bytes.size());
+        return stream->Write(chunk) ? ok() : error(Code::kCancelled, "the caller has gone");
+      });
+    });
+  }
+
+  grpc::Status AddSeat(Context*, const Seat* seat, Nothing*) override {
+    return serve({Role::kEtcd}, [&] { return etcd_.add_seat(*seat); });
+  }
+
+  grpc::Status RemoveSeat(Context*, const Seat* seat, Nothing*) override {
+    return serve({Role::kEtcd}, [&] { return etcd_.remove_seat(*seat); });
+  }
+
+  grpc::Status Defragment(Context*, const Nothing*, Nothing*) override {
+    return serve({Role::kEtcd}, [&] { return etcd_.defragment(); });
+  }
+
+ private:
+  grpc::Status serve(const std::set<Role>& allowed, const std::function<Status()>& method) {
+    const Result<Caller> caller = server_.admit_without_etcd();
+    if (!caller.ok()) return to_grpc(caller.status());
+    if (*caller && !allowed.contains((*caller)->role)) {
+      return to_grpc(error(Code::kPermissionDenied, "{} may not ask that of a member",
+                           caravan::describe(**caller)));
+    }
+    return to_grpc(method());
+  }
+
+  RegistryServer& server_;
+  LocalEtcd& etcd_;
+  const std::function<View()> describe_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> make_service(RegistryServer& server, LocalEtcd& etcd,
+                                            std::function<View()> describe) {
+  return std::make_unique<Service>(server, etcd, std::move(describe));
+}
+
+}  // namespace caravan::member

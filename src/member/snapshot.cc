@@ -1,0 +1,129 @@
+#include "member/snapshot.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+#include <unistd.h>
+
+#include <memory>
+
+#include "base/check.h"
+#include "base/random.h"
+#include "base/units.h"
+#include "member/folder.h"
+
+namespace caravan::member {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Sha256 {
+ public:
+  Sha256() { CHECK(EVP_DigestInit(state_.get(), EVP_sha256()) == 1); }
+  void add(std::string_view bytes) { EVP_DigestUpdate(state_.get(), bytes.data(), bytes.size()); }
+  std::string finish() {
+    std::string digest(SHA256_DIGEST_LENGTH, '\0');
+    EVP_DigestFinal(state_.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
+    return digest;
+  }
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> state_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+};
+
+Source contents_of(const fs::path& path) {
+  return [path](const Sink& sink) -> Status {
+    const Result<Fd> file = open_file(path, O_RDONLY);
+    if (!file.ok()) return as_invalid(file.status());
+    std::string buffer(kMiB, '\0');
+    while (const ssize_t count = ::read(file->get(), buffer.data(), buffer.size())) {
+      if (count < 0) return as_invalid(os_error("cannot read {}", path.string()));
+      RETURN_IF_ERROR(sink({buffer.data(), static_cast<size_t>(count)}));
+    }
+    return ok();
+  };
+}
+
+// Passes the bytes on, and fails at their end unless they were a whole snapshot.
+Result<Saved> copy_checked(const std::string& what, const Source& source, const Sink& sink) {
+  constexpr size_t kMagicAt = 16;
+  constexpr std::string_view kMagic = "\xed\xda\x0c\xed";  // Of a bbolt database.
+  Saved saved;
+  Sha256 hash;
+  std::string head;
+  std::string tail;
+  RETURN_IF_ERROR(source([&](std::string_view bytes) {
+    saved.bytes += bytes.size();
+    head += bytes.substr(0, kMagicAt + kMagic.size() - head.size());
+    tail += bytes;
+    const size_t body = tail.size() - std::min<size_t>(tail.size(), SHA256_DIGEST_LENGTH);
+    hash.add({tail.data(), body});
+    tail.erase(0, body);
+    return sink(bytes);
+  }));
+  if (head.size() < kMagicAt || head.substr(kMagicAt) != kMagic)
+    return invalid("{} is not a snapshot; `caravan etcd snapshot` makes one", what);
+  if (hash.finish() != tail) {
+    return invalid("{} is damaged or cut short: its {} bytes do not end with their checksum", what,
+                   saved.bytes);
+  }
+  saved.sha256 = absl::BytesToHexString(tail);
+  return saved;
+}
+
+Result<Saved> save(const fs::path& file, const std::string& what, const Source& source) {
+  if (std::error_code absent; fs::exists(file, absent) && !fs::is_regular_file(file, absent))
+    return invalid("{} is not a plain file", file.string());
+  const fs::path part = fmt::format("{}.{:x}.part", file.string(), fresh_seed());
+  const Result<Fd> out = open_file(part, O_WRONLY | O_CREAT | O_EXCL);
+  if (!out.ok()) return as_invalid(out.status());
+  const absl::Cleanup remove = [&] { ::unlink(part.c_str()); };
+  const auto write = [&](std::string_view bytes) -> Status {
+    while (!bytes.empty()) {
+      const ssize_t count = ::write(out->get(), bytes.data(), bytes.size());
+      if (count < 0) return os_error("cannot write {}", file.string());
+      bytes.remove_prefix(count);
+    }
+    return ok();
+  };
+  ASSIGN_OR_RETURN(const Saved saved, copy_checked(what, source, write));
+  RETURN_IF_ERROR(move_file(part, file));
+  return saved;
+}
+
+}  // namespace
+
+Result<std::string> check_snapshot(const fs::path& file) {
+  const auto ignore = [](std::string_view) { return ok(); };
+  ASSIGN_OR_RETURN(const Saved saved, copy_checked(file, contents_of(file), ignore));
+  return saved.sha256;
+}
+
+Result<Saved> save_snapshot(const fs::path& file, const Source& source) {
+  return save(file, "what the member has", source);
+}
+
+Source snapshot_of_database(const fs::path& database) {
+  return [database](const Sink& sink) -> Status {
+    Sha256 hash;
+    RETURN_IF_ERROR(contents_of(database)([&](std::string_view bytes) {
+      hash.add(bytes);
+      return sink(bytes);
+    }));
+    return sink(hash.finish());
+  };
+}
+
+Result<Restored> restore_snapshot(const fs::path& file, const fs::path& data_dir) {
+  RETURN_IF_ERROR(check_snapshot(file).status());  // Before anything has changed.
+  ASSIGN_OR_RETURN(const Folder folder, Folder::open(data_dir));
+  const fs::path copy = folder.run() / Folder::kScratchName;
+  Restored restored;
+  ASSIGN_OR_RETURN(restored.snapshot, save(copy, file, contents_of(file)));
+  ASSIGN_OR_RETURN(restored.old_data, folder.begin_with(copy));
+  return restored;
+}
+
+}  // namespace caravan::member

@@ -1,0 +1,42 @@
+#pragma once
+
+// Snapshots, in the form that `etcdctl snapshot save` writes: etcd's database, then its SHA-256.
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace caravan::member {
+
+using Sink = std::function<Status(std::string_view bytes)>;
+using Source = std::function<Status(const Sink&)>;
+
+struct Saved {
+  uint64_t bytes = 0;
+  std::string sha256;
+};
+
+// Gives its SHA-256, or INVALID_ARGUMENT unless it is a whole snapshot.
+Result<std::string> check_snapshot(const std::filesystem::path& file);
+
+// Only a whole snapshot replaces `file`, and only its owner can read it.
+Result<Saved> save_snapshot(const std::filesystem::path& file, const Source& source);
+
+// A member's database as it is on the disk, without the writes that are only in its log.
+Source snapshot_of_database(const std::filesystem::path& database);
+
+struct Restored {
+  Saved snapshot;
+  std::filesystem::path old_data;  // Empty if there was none.
+};
+
+// Leaves the snapshot for the member's next start. The members then agree on a token, and each
+// unpacks its copy. That makes a new cluster, and so the registry begins a generation.
+Result<Restored> restore_snapshot(const std::filesystem::path& file,
+                                  const std::filesystem::path& data_dir);
+
+}  // namespace caravan::member

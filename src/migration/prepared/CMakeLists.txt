@@ -1,0 +1,1 @@
+caravan_library(prepared USES caravan::transfer)

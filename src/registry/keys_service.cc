@@ -1,0 +1,182 @@
+#include "registry/keys_service.h"
+
+#include <algorithm>
+
+#include "base/ids.h"
+#include "base/notifier.h"
+#include "proto/store.grpc.pb.h"
+#include "registry/drainers.h"
+#include "registry/format.h"
+#include "registry/keys.h"
+#include "registry/old_signatures.h"
+#include "registry/store_wire.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+namespace {
+
+using Role = Principal::Role;
+using Context = grpc::ServerContext;
+
+// False if the transaction is more than a viewer's.
+bool gather_reads(const Transaction& transaction, std::vector<Read>& reads) {
+  const auto is_ours = [](const auto& step) {
+    return KeyRange::under(keys::all()).covers(step.range);
+  };
+  reads.insert(reads.end(), transaction.reads.begin(), transaction.reads.end());
+  return transaction.writes.empty() && std::ranges::all_of(transaction.conditions, is_ours) &&
+         std::ranges::all_of(transaction.reads, is_ours) &&
+         std::ranges::all_of(transaction.parts, [&](const Transaction& part) {
+           return part.conditions.empty() && gather_reads(part, reads);
+         });
+}
+
+// etcd writes an ordered or a nested transaction to its log, even one that only reads. So a
+// viewer's becomes plain reads, at one revision.
+Result<Store::Reply> view(Store& store, const Principal& viewer, const Transaction& transaction) {
+  std::vector<Read> reads;
+  if (!gather_reads(transaction, reads)) return needs_an_operator(viewer);
+  ASSIGN_OR_RETURN(Store::Reply reply, store.transact({.conditions = transaction.conditions,
+                                                       .reads = transaction.reads}));
+  for (size_t next = transaction.reads.size(); reply.applied && next < reads.size();) {
+    Transaction more;
+    while (next < reads.size() && more.reads.size() < Transaction::kMaxOperations) {
+      Read& read = more.reads.emplace_back(reads[next++]);
+      if (read.revision == Revision::kNone) read.revision = reply.revision;
+    }
+    ASSIGN_OR_RETURN(Store::Reply found, store.transact(more));
+    reply.entries.merge(found.entries);
+  }
+  return reply;
+}
+
+bool has_role(const Caller& caller, Role role) { return caller && caller->role == role; }
+
+Result<Store::Reply> transact_as(Store& store, const Caller& caller,
+                                 const Transaction& transaction) {
+  if (has_role(caller, Role::kDrainer)) {
+    std::vector<Read> reads;
+    if (!gather_reads({transaction.conditions, {}, transaction.parts, transaction.reads}, reads))
+      return needs_an_operator(*caller);
+    ASSIGN_OR_RETURN(const Transaction confined, confine_to_drainer(store, *caller, transaction));
+    return store.transact(confined);
+  }
+  if (has_role(caller, Role::kViewer)) return view(store, *caller, transaction);
+  RETURN_IF_ERROR(check_operator(caller));
+  return store.transact(transaction);
+}
+
+class KeysService final : public store::Keys::Service {
+ public:
+  KeysService(RegistryServer& server, MemberHooks hooks)
+      : server_(server), store_(*server.store()), hooks_(std::move(hooks)) {}
+  ~KeysService() override { ending_.close(); }
+
+  grpc::Status Transact(Context* context, const store::Transaction* request,
+                        store::Reply* reply) override {
+    return to_grpc([&]() -> Status {
+      ASSIGN_OR_RETURN(const Caller caller, server_.admit());
+      // Another member has answered, or the caller has given up.
+      if (context->IsCancelled()) return absl::CancelledError();
+      ASSIGN_OR_RETURN(Store::Reply result, transact_as(store_, caller, from_wire(*request)));
+      *reply = to_wire(std::move(result));
+      return ok();
+    }());
+  }
+
+  grpc::Status List(Context*, const store::Query* query, store::Page* page) override {
+    return to_grpc([&]() -> Status {
+      ASSIGN_OR_RETURN(const Caller caller, server_.admit());
+      if (caller && !caller->is_person()) return needs_an_operator(*caller);
+      ASSIGN_OR_RETURN(*page, store_.list(*query));
+      return ok();
+    }());
+  }
+
+  grpc::Status GrantLease(Context*, const store::Lease* request, store::Lease* reply) override {
+    return on_lease([&](const Caller& caller) -> Status {
+      const std::chrono::seconds ttl(request->ttl_s());
+      ASSIGN_OR_RETURN(const LeaseId lease, has_role(caller, Role::kDrainer)
+                                                ? grant_drainers_lease(store_, *caller, ttl)
+                                                : store_.grant_lease(ttl));
+      reply->set_id(raw(lease));
+      return ok();
+    });
+  }
+
+  grpc::Status RenewLease(Context*, const store::Lease* request, store::Lease* reply) override {
+    return on_lease([&](const Caller& caller) -> Status {
+      const LeaseId lease{request->id()};
+      ASSIGN_OR_RETURN(const bool known, exists_for(caller, lease));
+      ASSIGN_OR_RETURN(const bool lasts, known ? store_.renew_lease(lease) : false);
+      reply->set_ended(!lasts);
+      return ok();
+    });
+  }
+
+  grpc::Status RevokeLease(Context*, const store::Lease* request, store::Lease*) override {
+    return on_lease([&](const Caller& caller) -> Status {
+      const LeaseId lease{request->id()};
+      ASSIGN_OR_RETURN(const bool known, exists_for(caller, lease));
+      return known ? store_.revoke_lease(lease) : ok();
+    });
+  }
+
+  grpc::Status Upgrade(Context*, const store::UpgradeRequest*,
+                       store::UpgradeReply* reply) override {
+    return to_grpc(upgrade(*reply));
+  }
+
+ private:
+  // To a drainer, another's lease is as one that has ended.
+  Result<bool> exists_for(const Caller& caller, LeaseId lease) {
+    return has_role(caller, Role::kDrainer) ? is_drainers_lease(store_, *caller, lease) : true;
+  }
+
+  grpc::Status on_lease(const std::function<Status(const Caller&)>& act) {
+    return to_grpc([&]() -> Status {
+      ASSIGN_OR_RETURN(const Caller caller, server_.admit());
+      if (!has_role(caller, Role::kDrainer)) RETURN_IF_ERROR(check_operator(caller));
+      return act(caller);
+    }());
+  }
+
+  Status upgrade(store::UpgradeReply& reply) {
+    ASSIGN_OR_RETURN(const Caller caller, server_.admit_without_etcd());
+    RETURN_IF_ERROR(check_operator(caller));
+    RETURN_IF_ERROR(hooks_.ready());
+    // The revocations cannot be read before this, which by itself lets nobody in.
+    RETURN_IF_ERROR(hooks_.unlock_etcd());
+    ASSIGN_OR_RETURN(const Snapshot found, store_.read({KeyRange::only(keys::revocations())}));
+    const Security& security = server_.security();
+    if (security) security->offer_revocations(found.value_of(keys::revocations()));
+    RETURN_IF_ERROR(server_.admit_without_etcd().status());
+
+    const auto check = [&](Store& old) { return drop_unsigned_orders(old, security).status(); };
+    ASSIGN_OR_RETURN(const caravan::Upgrade done, upgrade_format(store_, check));
+    reply.set_needed(done.needed);
+    for (const std::string& key : done.dropped) reply.add_dropped(key);
+    return ok();
+  }
+
+  RegistryServer& server_;
+  Store& store_;
+  const MemberHooks hooks_;
+  Notifier ending_;
+  // So that no caller has to wait for much catching up.
+  std::jthread following_{[this] {
+    store::Query nothing;
+    nothing.set_of(store::Query::ROSTERS);
+    while (ending_.wait(1s)) {
+      if (server_.serves()) store_.list(nothing).IgnoreError();
+    }
+  }};
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> make_keys_service(RegistryServer& server, MemberHooks hooks) {
+  return std::make_unique<KeysService>(server, std::move(hooks));
+}
+
+}  // namespace caravan

@@ -1,0 +1,37 @@
+#pragma once
+
+// What operators' orders leave in the registry against a copy of a VM, for whenever its host
+// reports it. keys.h says what each holds.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "proto/records.pb.h"
+#include "registry/generation.h"
+#include "registry/store.h"
+
+namespace caravan {
+
+Write tombstone_of(const records::Vm& vm);
+// The epoch in which it was deleted on its host.
+std::optional<uint64_t> tombstone_in(const Snapshot& snapshot, const records::Vm& vm);
+
+// The keys that the tests below need.
+std::vector<KeyRange> marks_against(std::span<const records::Vm> copies);
+
+// A revival passes over every copy in an earlier epoch.
+Write displacement_by(const records::Vm& revived);
+uint64_t displaced_up_to(const Snapshot& snapshot, const records::Vm& vm);  // 0 is none.
+bool is_displaced(const Snapshot& snapshot, const records::Vm& copy);
+
+// An order passes over every copy, in whatever epoch, whose host has yet to speak in the
+// generation.
+Write overruling_of(const records::Vm& vm, GenerationId generation);
+// Once the VM has been deleted, that holds in any later one too.
+bool is_overruled(const Snapshot& snapshot, const records::Vm& copy, GenerationId generation,
+                  bool exists);
+
+bool is_bequeathed(const Snapshot& snapshot, const records::Vm& copy);
+
+}  // namespace caravan

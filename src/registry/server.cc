@@ -1,0 +1,75 @@
+#include "registry/server.h"
+
+#include <condition_variable>
+
+#include "registry/hosts_service.h"
+#include "registry/keys_service.h"
+
+namespace caravan {
+namespace {
+
+// After an outage a whole fleet dials at once, and from far away a handshake takes a second.
+constexpr size_t kMostNewcomers = 2048;
+constexpr Duration kNewcomersPatience = 40s;
+
+void keep_reloading(const std::stop_token& stop, Keyring& keyring) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any never;
+  while (!never.wait_for(lock, stop, Keyring::kLookInterval, [&] { return stop.stop_requested(); }))
+    keyring.reload().IgnoreError();  // The files may be half replaced.
+}
+
+}  // namespace
+
+Status check_operator(const Caller& caller) {
+  return !caller || caller->role == Principal::Role::kOperator ? ok() : needs_an_operator(*caller);
+}
+
+RegistryServer::RegistryServer(std::shared_ptr<Store> store, Security security, MemberHooks hooks)
+    : store_(std::move(store)),
+      security_(std::move(security)),
+      hooks_(std::move(hooks)),
+      lookout_(store_, security_) {
+  add(make_keys_service(*this, hooks_));
+  add(make_hosts_service(*this));
+}
+
+RegistryServer::~RegistryServer() = default;
+
+void RegistryServer::add(std::unique_ptr<grpc::Service> service) {
+  services_.push_back(std::move(service));
+}
+
+Status RegistryServer::listen(Endpoint address) {
+  std::vector<grpc::Service*> services;
+  for (const auto& service : services_) services.push_back(service.get());
+  ASSIGN_OR_RETURN(api_, ApiServer::start_for_all(address, security_, services, kMostNewcomers,
+                                                  kNewcomersPatience));
+  listening_ = true;
+  if (security_) reloading_ = std::jthread(keep_reloading, std::ref(*security_));
+  return ok();
+}
+
+Result<Caller> RegistryServer::admit() {
+  ++calls_;
+  RETURN_IF_ERROR(admit_without_etcd().status());
+  RETURN_IF_ERROR(hooks_.ready());
+  RETURN_IF_ERROR(lookout_.look());
+  RETURN_IF_ERROR(hooks_.open());
+  // Another member has answered, or the caller has given up.
+  if (ApiServer::is_abandoned()) return absl::CancelledError();
+  return admit_without_etcd();
+}
+
+Result<Caller> RegistryServer::admit_without_etcd() const {
+  Status verdict = ApiServer::admission();
+  const Certificate* const shown = ApiServer::callers_certificate();
+  if (verdict.ok() && shown != nullptr) verdict = security_->check_unrevoked(*shown);
+  // A client tells by the code that its certificate is at fault, and not its request.
+  if (absl::IsPermissionDenied(verdict)) return Status(Code::kUnauthenticated, verdict.message());
+  RETURN_IF_ERROR(verdict);
+  return shown != nullptr ? Caller(shown->holder) : std::nullopt;
+}
+
+}  // namespace caravan

@@ -1,0 +1,70 @@
+#include "registry/template_tag.h"
+
+#include <algorithm>
+
+namespace caravan {
+namespace {
+
+constexpr int kMostMeanings = 8;
+constexpr int kMostReplaced = 32;
+
+bool is_decided(const records::TemplateTag& tag, GenerationId generation) {
+  return tag.decided() && GenerationId{tag.generation()} == generation;
+}
+
+bool means(const records::TemplateTag& tag, const records::Template& copy) {
+  return std::ranges::any_of(tag.meanings(), [&](auto& each) { return same_bytes(each, copy); });
+}
+
+bool was_replaced(const records::TemplateTag& tag, const records::Template& copy) {
+  return std::ranges::count(tag.replaced(), copy.digest()) > 0;
+}
+
+}  // namespace
+
+bool same_bytes(const records::Template& one, const records::Template& other) {
+  return one.digest() == other.digest() && one.pages() == other.pages();
+}
+
+records::TemplateTag decide_tag(records::TemplateTag tag, GenerationId generation,
+                                const records::Template& meaning,
+                                std::span<const records::Template> copies) {
+  const auto replace = [&](const records::Template& other) {
+    if (!was_replaced(tag, other)) tag.add_replaced(other.digest());
+  };
+  std::ranges::for_each(copies, replace);
+  std::ranges::for_each(tag.meanings(), replace);
+  auto& replaced = *tag.mutable_replaced();
+  replaced.erase(std::remove(replaced.begin(), replaced.end(), meaning.digest()), replaced.end());
+  replaced.DeleteSubrange(0, std::max(0, replaced.size() - kMostReplaced));
+
+  tag.clear_meanings();
+  (*tag.add_meanings() = meaning).clear_untagged();
+  tag.set_generation(static_cast<uint64_t>(generation));
+  tag.set_decided(true);
+  return tag;
+}
+
+records::TemplateTag hear_report(records::TemplateTag tag, GenerationId generation,
+                                 const records::Holding& report) {
+  auto tagged = report.copies() | std::views::filter([](auto& copy) { return !copy.untagged(); });
+  if (is_decided(tag, generation) || tagged.empty()) return tag;
+  if (GenerationId{tag.generation()} != generation) {
+    // The tag is from a snapshot, so it yields, unless it shows that the host may be older still.
+    if (std::ranges::none_of(tagged, [&](auto& copy) { return was_replaced(tag, copy); }))
+      tag.clear_meanings();
+    tag.set_generation(static_cast<uint64_t>(generation));
+    tag.set_decided(false);
+  }
+  for (const records::Template& copy : tagged) {
+    if (!means(tag, copy) && tag.meanings_size() < kMostMeanings) *tag.add_meanings() = copy;
+  }
+  return tag;
+}
+
+bool is_tagged(const records::TemplateTag& tag, GenerationId generation,
+               const records::Template& copy) {
+  return is_decided(tag, generation) ? means(tag, copy) : !copy.untagged();
+}
+
+}  // namespace caravan

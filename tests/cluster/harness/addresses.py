@@ -1,0 +1,12 @@
+"""Addresses for the servers that tests start."""
+
+import itertools
+import os
+
+_ports = itertools.count(10_100)  # Below the kernel's, and above all that Chromium refuses.
+
+
+def free_address():
+    """An IP:PORT that nobody else can take: each test process has a loopback address of its own."""
+    high, middle, low = os.getpid().to_bytes(3, "big")
+    return f"127.{high + 128}.{middle}.{low}:{next(_ports)}"

@@ -1,0 +1,195 @@
+"""A secured cluster of release 0.1.0 opens whole by the steps in CHANGELOG.md, while its VMs serve.
+
+The release's own programs are in $CARAVAN_RELEASED_BIN, which `./dev cluster` builds.
+"""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import FAILED, ROOT, Cli, Daemon, GuestClient, Members, Writers
+from harness import apply_herd, wait_until
+from harness.intruder import decoded
+
+RELEASED = Path(os.environ.get("CARAVAN_RELEASED_BIN", ROOT / "build-released/build/bin"))
+
+
+def bare_etcd(name, member, peers, certs):
+    """As that release's guide starts a member."""
+    flags = {
+        "name": name,
+        "data-dir": member.data,
+        "initial-cluster": ",".join(f"{each}=https://{peer}" for each, peer in peers.items()),
+        "listen-client-urls": member.url,
+        "advertise-client-urls": member.url,
+        "client-crl-file": certs / "ca.crl",
+        "listen-peer-urls": f"https://{peers[name]}",
+        "initial-advertise-peer-urls": f"https://{peers[name]}",
+        "peer-cert-allowed-cn": "etcd",
+    }
+    for side in ("", "peer-"):
+        flags[f"{side}client-cert-auth"] = "true"
+        flags[f"{side}trusted-ca-file"] = certs / "ca.crt"
+        flags[f"{side}cert-file"], flags[f"{side}key-file"] = certs / "etcd.crt", certs / "etcd.key"
+    command = ["etcd", *(f"--{flag}={value}" for flag, value in flags.items())]
+    return Daemon(command, member.directory / "bare")
+
+
+class ReleasedEtcd(Members):
+    """It starts the bare members, whose folders and addresses the others take over."""
+
+    def __init__(self, cluster):
+        old = Cli(program=RELEASED / "caravan")
+        shutil.rmtree(cluster.certs)
+        old("certs", "init", cluster.certs)
+        super().__init__(cluster)
+        ip = next(iter(self.peers.values())).partition(":")[0]
+        # Members check where a peer's connection comes from, which on loopback is 127.0.0.1.
+        old("certs", "issue", cluster.certs, "--etcd-address", f"{ip},127.0.0.1")
+        self.bare = [bare_etcd(*each, self.peers, cluster.certs) for each in self.members.items()]
+
+    def start(self):
+        for member in self.bare:
+            member.start()
+
+    def close(self):
+        for member in self.bare:
+            member.close()
+        super().close()
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """Its command line and its hosts are those of the release."""
+    assert (RELEASED / "caravan").exists(), f"{RELEASED} lacks the release's programs"
+    cluster = make_cluster(make_etcd=ReleasedEtcd)
+    settings = {"CARAVAN_ETCD": cluster.etcd.url, "CARAVAN_CERTS": cluster.certs}
+    cluster.new_cli, cluster.cli = cluster.cli, Cli(
+        program=RELEASED.resolve() / "caravan", **settings
+    )
+    wait_until(lambda: cluster.cli.run("host", "list", expect=None).returncode == 0, "etcd")
+    return cluster
+
+
+def etcdctl_of_bare(cluster, *words):
+    identity = [f"--cert={cluster.certs}/operator.crt", f"--key={cluster.certs}/operator.key"]
+    flags = [f"--endpoints={cluster.etcd.url}", f"--cacert={cluster.certs}/ca.crt", *identity]
+    return subprocess.run(["etcdctl", *flags, *words], capture_output=True, check=True).stdout
+
+
+def populate(cluster):
+    """Gives the herd's names, and the folders of a revoked operator and of her successor."""
+    cli = cluster.cli
+    issue = ("certs", "issue", cluster.certs)
+    for host in "abc":
+        cli(*issue, "--host", host)
+    stolen = shutil.copytree(
+        cli(*issue, "--operator", "ada")["certs"], cluster.directory / "stolen"
+    )
+    cli("etcd", "secure")
+    for host in "abc":
+        cluster.add_host(host, issue=False, flags=("--label", f"rack={host}"))
+    # From a copy, so that the members can learn of it only from etcd.
+    copy = shutil.copytree(cluster.certs, cluster.directory / "copy")
+    cli("certs", "revoke", copy, "--operator", "ada")
+    successor = cli("certs", "issue", copy, "--operator", "ada")["certs"]
+
+    herd = apply_herd(cluster)
+    cli("migrate", herd[0], "--to", "b")
+    cli("vm", "label", herd[1], "tier=gold")
+    cli("rule", "create", "apart", "--stay", "tier=none")
+    cli("template", "create", "small", "--host", "c", "--size", "1MiB")
+    for name in ("deleted", "slandered"):
+        cli("vm", "create", name, "--host", "c", "--template", "small", "--writes-per-s", 0)
+    cli("host", "cordon", "c", "--reason", "a fan")
+    return herd, stolen, successor
+
+
+def stored(cluster):
+    cli = cluster.cli
+    return {
+        "vms": {n: (vm["host"], vm["pid"], vm["labels"]) for n, vm in cluster.vms().items()},
+        "hosts": [(h["name"], h["labels"], h["cordon_reason"]) for h in cli("host", "list")],
+        "templates": [(t["name"], t["host"], t["held"]) for t in cli("template", "list")],
+        "rules": [rule["name"] for rule in cli("rule", "list")],
+        "migrations": [(m["id"], m["state"]) for m in cli("migration", "list")],
+    }
+
+
+def test_a_secured_cluster_of_the_first_release_opens_whole(cluster):
+    herd, stolen, successor = populate(cluster)
+    old, new, etcd = cluster.cli, cluster.new_cli, cluster.etcd
+    before, vms = stored(cluster), cluster.vms()
+    history = [event["what"] for event in old("events")]
+    cluster.hosts["c"].kill_agent()
+    old("vm", "delete", "deleted", "--force")
+    del before["vms"]["deleted"]
+    record = etcdctl_of_bare(cluster, "get", "--print-value-only", "/caravan/vms/slandered")
+    uid = re.search(r"uid: (\d+)", decoded("records.Vm", record[:-1]))[1]
+    forgery = f"/caravan/hosts/c/struck/{uid}"
+    etcdctl_of_bare(cluster, "put", forgery, "slandered\n99\nno signature")
+
+    with Writers(cluster, herd) as writers:
+        for member in etcd.bare:
+            member.interrupt()
+        for member in etcd.members.values():
+            member.start()
+        for member in etcd.members.values():
+            member.wait_until_it_serves()
+        assert "caravan etcd upgrade" in new.error("host", "list", expect=FAILED)
+        assert "revoked" in new.error("etcd", "upgrade", "--certs", stolen, expect=FAILED)
+        assert "caravan etcd upgrade" in new.error("host", "list", expect=FAILED)
+        assert new("etcd", "upgrade")["dropped"] == [forgery]
+        assert new("etcd", "upgrade") == {"needed": False, "dropped": [forgery]}
+        old.error("host", "list", expect=FAILED)
+        writers.wait_for_answers()
+
+        cluster.cli = new
+        assert (new("etcd", "recovery")["cause"], cluster.awaited()) == ("upgraded", list("abc"))
+        for host in cluster.hosts.values():
+            if host.running():
+                host.kill_agent(signal.SIGTERM)
+            host.use(new)
+            host.start()
+        cluster.await_recovery()
+        assert stored(cluster) == before
+        assert [event["what"] for event in new("events")][: len(history)] == history
+        assert "revoked" in new.error("host", "list", "--certs", stolen, expect=FAILED)
+        new("host", "uncordon", "c", "--certs", successor)
+        wait_until(lambda: cluster.hosts["c"].copies() == 1, "the deleted VM to end")
+        assert GuestClient(vms["slandered"]["address"])("PING")
+
+        assert new("drain", "a", "--to", "b")["state"] == "committed"
+        assert new("drain", "c", "--to", "b")["state"] == "committed"
+        writers.wait_for_answers()
+    writers.assert_nothing_lost()
+    assert cluster.placement() == {("b", "running")}
+    cluster.assert_no_leaks()
+
+
+def test_the_upgrade_waits_while_a_member_is_or_may_be_a_bare_etcd(cluster):
+    """Without its access control, that one would let any certificate write."""
+    old, new, etcd = cluster.cli, cluster.new_cli, cluster.etcd
+    old("etcd", "secure")
+    first, *rest = etcd.members.values()
+    for member in etcd.bare[1:]:
+        member.interrupt()
+    for member in rest:
+        member.start()
+    # One of the two makes a majority with the bare one, and the other waits.
+    working = wait_until(lambda: [m for m in rest if "serving at" in m.log()], "a member")[0]
+    said = new.error("etcd", "upgrade", "--etcd", working.url, expect=FAILED)
+    assert first.url in said and "bare etcd" in said
+    etcd.bare[0].interrupt()
+    assert first.url in new.error("etcd", "upgrade", expect=FAILED)
+
+    first.start()
+    for member in etcd.members.values():
+        member.wait_until_it_serves()
+    wait_until(lambda: new("etcd", "status", expect=None)["state"] == "awaits_upgrade", "a leader")
+    assert new("etcd", "upgrade")["needed"]
+    wait_until(lambda: new("etcd", "status", expect=None)["state"] == "healthy", "every member")

@@ -13,10 +13,8 @@
 #include <system_error>
 #include <thread>
 
-#include "base/endpoint.h"
 #include "base/list.h"
 #include "cli/vocabulary.h"
-#include "control/client/local_client.h"
 #include "control/client/unsettled.h"
 
 namespace caravan {
@@ -161,10 +159,6 @@ Program::Program()
       ->envname("CARAVAN_CERTS")
       ->type_name("DIR")
       ->take_last();
-  root_.add_option("--agent", agent_, "Talk to this one agent, and to no member")
-      ->check([](const std::string& text) { return message_of(Endpoint::parse(text).status()); })
-      ->type_name("IP:PORT")
-      ->take_last();
   // This saves the certificates and the cipher. No comparison with and without it is recorded, but
   // the cipher took 0.09 of the destination's 0.50 to 0.62 cores at 1 Gbit/s
   // (journal/huge-pages.md). It is off because anybody on the network could then read and control
@@ -197,18 +191,6 @@ Result<Client> Program::connect() const {
   return connect_with(complete);
 }
 
-Result<LocalClient> Program::connect_to_agent(const std::string& host) const {
-  Settings chosen = settings_;
-  if (chosen.certs.empty() && !chosen.insecure)
-    chosen = settings().value_or(Settings{.certs = "/etc/caravan/certs"});
-  RETURN_IF_ERROR(start_grpc());
-  ASSIGN_OR_RETURN(LocalClient agent, LocalClient::at(agent_, chosen, host));
-  if (host.empty() || !chosen.insecure) return agent;  // Or else its certificate names it.
-  ASSIGN_OR_RETURN(const api::Inspection found, agent.inspect());
-  if (found.host().name() == host) return agent;
-  return invalid("the agent at {} is that of {}, not {}", agent_, found.host().name(), host);
-}
-
 void Program::choose_with(CLI::App& command, Action action) {
   command.callback([this, action = std::move(action)] { chosen_ = action; });
 }
@@ -225,11 +207,6 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
   }
   const CLI::Option& output = *root_.get_option("--output");
   wants_json_ = !output.empty() && output.as<std::string>() == "json";
-  CLI::App& command = chosen_command(root_);
-  const Alternative& other = alternatives_[&command];
-  if (has_agent() && !other.action)
-    return invalid("`{}` needs a member: leave --agent out", path_of_chosen(root_));
-  if (has_agent() || (other.also && other.also(command))) return other.action(command);
   Result<Report> report = chosen_();
   if (!report.ok()) return with_suggestion(report.status(), *this);
   return report;

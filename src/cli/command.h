@@ -5,7 +5,6 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,8 +16,6 @@
 #include "control/client/client.h"
 
 namespace caravan {
-
-class LocalClient;
 
 enum class Exit {
   kDone = 0,
@@ -50,9 +47,6 @@ class Program {
   const Settings& given_settings() const { return settings_; }
   Result<Settings> settings() const;
   Result<Client> connect() const;
-  // With --agent. If a `host` is named, the agent must be that host's.
-  bool has_agent() const { return !agent_.empty(); }
-  Result<LocalClient> connect_to_agent(const std::string& host = "") const;
   // For a command that prints as it goes.
   bool wants_json() const { return wants_json_; }
 
@@ -76,21 +70,11 @@ class Program {
     return *flags;
   }
 
-  // Gives `command` the action that takes the place of its own with --agent, and `also` otherwise.
-  void with_agent(CLI::App& command, std::function<Result<Report>(CLI::App&)> action,
-                  std::function<bool(CLI::App&)> also = {}) {
-    alternatives_[&command] = {std::move(action), std::move(also)};
-  }
-
   // Parses, acts, and prints the report or the error. Gives the exit code.
   int run(int argc, const char* const* argv);
 
  private:
   using Action = std::function<Result<Report>()>;
-  struct Alternative {
-    std::function<Result<Report>(CLI::App&)> action;
-    std::function<bool(CLI::App&)> also;
-  };
 
   void choose_with(CLI::App& command, Action action);
   Result<Report> parse_and_act(int argc, const char* const* argv);
@@ -98,8 +82,6 @@ class Program {
   CLI::App root_;
   Settings settings_;
   Action chosen_;
-  std::string agent_;
-  std::map<const CLI::App*, Alternative> alternatives_;
   bool wants_json_ = false;
 };
 

@@ -22,7 +22,7 @@ Options options_by_key(CLI::App& command) {
         options.try_emplace(absl::StrReplaceAll(flag, {{"-", "_"}}), option);
     }
   }
-  for (const char* const key : {"agent", "config", "help", "output", "version"}) options.erase(key);
+  for (const char* const key : {"config", "help", "output", "version"}) options.erase(key);
   return options;
 }
 

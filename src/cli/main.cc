@@ -10,7 +10,6 @@
 #include "base/exit.h"
 #include "cli/command.h"
 #include "cli/joining.h"
-#include "cli/local_commands.h"
 #include "hypervisor/process/sweeper.h"
 
 namespace {
@@ -42,7 +41,6 @@ int run(int argc, char** argv) {
   add_vm_commands(program);
   add_scenario_commands(program);
   add_migration_commands(program);
-  add_local_commands(program);
   add_rule_commands(program);
   add_fleet_commands(program);
   add_events_command(program);

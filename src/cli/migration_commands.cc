@@ -4,7 +4,6 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/follow.h"
-#include "cli/local_commands.h"
 #include "cli/migration_flags.h"
 #include "cli/migration_views.h"
 #include "cli/move.h"
@@ -108,7 +107,7 @@ Result<Report> pause(const Client& client, const std::string& id) {
   return report;
 }
 
-Result<Report> go_on(const Client& client, const std::string& id) {
+Result<Report> resume(const Client& client, const std::string& id) {
   ASSIGN_OR_RETURN(const Helm helm, helm_of(client, id));
   ASSIGN_OR_RETURN(const Migration status, helm.source.resume_migration(helm.id));
   return Report{as_json(status),
@@ -119,21 +118,17 @@ struct SetFlags {
   std::string id;
   std::optional<uint64_t> bandwidth_bits_per_s;
   uint64_t max_stall_us = 0;
-
-  api::SetMigrationRequest request_for(const std::string& migration) const {
-    api::SetMigrationRequest request;
-    request.set_id(migration);
-    request.set_max_stall_us(max_stall_us);
-    if (bandwidth_bits_per_s) request.set_bandwidth_bits_per_s(*bandwidth_bits_per_s);
-    return request;
-  }
 };
 
 Result<Report> set(const Client& client, const SetFlags& flags) {
   if (!flags.bandwidth_bits_per_s && flags.max_stall_us == 0)
     return invalid("say what to set: --bandwidth, --max-stall or both");
   ASSIGN_OR_RETURN(const Helm helm, helm_of(client, flags.id));
-  ASSIGN_OR_RETURN(const Migration status, helm.source.set_migration(flags.request_for(helm.id)));
+  api::SetMigrationRequest request;
+  request.set_id(helm.id);
+  request.set_max_stall_us(flags.max_stall_us);
+  if (flags.bandwidth_bits_per_s) request.set_bandwidth_bits_per_s(*flags.bandwidth_bits_per_s);
+  ASSIGN_OR_RETURN(const Migration status, helm.source.set_migration(request));
   return Report{as_json(status), format_details(status)};
 }
 
@@ -154,8 +149,6 @@ void add_set(Program& program, CLI::App& group) {
                                         "Send no faster than this, such as 500mbit, or unlimited")
       ->type_name("RATE");
   add_max_stall_flag(command, [&flags](uint64_t us) { flags.max_stall_us = us; });
-  program.with_agent(command,
-                     [&](CLI::App&) { return set_alone(program, flags.request_for(flags.id)); });
 }
 
 }  // namespace
@@ -181,7 +174,7 @@ void add_migration_commands(Program& program) {
       "Show its progress, and exit 0 if it commits, 3, 4, or 5 if it does not settle");
   add("cancel", cancel, "Abort it, unless it has committed; exit 5 if that does not settle it");
   add("pause", pause, "Bring its VMs home and send nothing more, but keep what has arrived");
-  add("resume", go_on, "Go on after a pause");
+  add("resume", resume, "Go on after a pause");
   add_set(program, group);
 }
 

@@ -20,7 +20,6 @@ struct MoveFlags {
   bool split = false;
   bool ignore_rules = false;
   bool to_disk = false;
-  bool local = false;
 
   // For one of several moves at once.
   bool shows_progress = true;

@@ -3,7 +3,6 @@
 #include "cli/command.h"
 #include "cli/evacuate.h"
 #include "cli/flags.h"
-#include "cli/local_commands.h"
 #include "cli/migration_flags.h"
 
 namespace caravan {
@@ -65,14 +64,6 @@ void add_drain(Program& program) {
   // and a spot host's disk dies with it. Turn it on if the host will be back. See journal/saves.md.
   command.add_flag("--to-disk", flags.to_disk,
                    "Save the VMs on the host; with --to or --deadline, those that cannot move");
-  // This empties a host while no member can be reached. It is off because the VMs then wait for a
-  // destination that fails during the commit. Turn it on if the uplink is away. See
-  // journal/local.md.
-  command
-      .add_flag("--local", flags.local,
-                "Let the destination decide the move, so that with --agent it needs no member")
-      ->excludes("--split");
-  program.with_agent(command, [&](CLI::App&) { return drain_alone(program, all); });
   add_deadline_flag(
       command, flags.options,
       "The host is taken away after this long: save its VMs in waves, by their label priority");
@@ -80,7 +71,7 @@ void add_drain(Program& program) {
       command, [&] { flags.options.set_prepare(true); },
       "Move nothing, but keep a copy on a neighbour in step, so that a later drain takes seconds");
   for (const char* of_the_drain :
-       {"--dry-run", "--split", "--deadline", "--to-disk", "--local", "--no-sharing"}) {
+       {"--dry-run", "--split", "--deadline", "--to-disk", "--no-sharing"}) {
     if (CLI::Option* const other = command.get_option_no_throw(of_the_drain))
       prepare->excludes(other);
   }

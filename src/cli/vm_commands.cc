@@ -9,7 +9,6 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "cli/local_commands.h"
 #include "cli/table.h"
 #include "cli/views.h"
 #include "control/client/apply.h"
@@ -175,7 +174,6 @@ void add_resume(Program& program, CLI::App& group) {
   CLI::App& command = add_command(group, "resume", "Let paused or saved VMs go on",
                                   "caravan vm resume web-0 web-1");
   ResumeFlags& flags = program.on<ResumeFlags>(command, resume);
-  program.with_agent(command, [&](CLI::App&) { return resume_alone(program, flags); });
   add_name(command, "vm", "VM", flags.names, "")->required();
   // This brings a site back that has lost its uplink; the gain was not measured. It is off because
   // a VM may then run twice, or go back in time. Turn it on if you know that the VMs have not run

@@ -127,8 +127,6 @@ class Rules {
         return check_named(request.check_names_free());
       case Request::kLocate:
         return check_named(request.locate());
-      case Request::kFindSite:
-        return check_named(request.find_site());
       case Request::kReviveVm:
         return check_revival(request.revive_vm());
 

@@ -99,8 +99,6 @@ class Call {
         return give(spend_saves(store_, self_, vector_of(request.spend_saves().vms())));
       case Request::kFindRefuges:
         return give(find_refuges(store_, host));
-      case Request::kFindSite:
-        return give(find_site(store_, host, vector_of(request.find_site().vms())));
       case Request::kReviveVm: {
         const calls::Revival& revival = request.revive_vm();
         return registry_.revive_vm(self_, revival.vm(), Epoch{revival.recorded_epoch()},
@@ -187,7 +185,6 @@ class Call {
   void add(const std::string& name) { answer_.add_names(name); }
   void add(const records::Vm& vm) { *answer_.add_vms() = vm; }
   void add(const calls::Refuge& refuge) { *answer_.add_refuges() = refuge; }
-  void add(const calls::Site& site) { *answer_.mutable_site() = site; }
   void add(const records::Ports& ports) { *answer_.mutable_ports() = ports; }
   void add(const records::Template& record) { *answer_.add_templates() = record; }
   void add(const TemplateVerdict& verdict) {

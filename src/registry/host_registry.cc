@@ -226,12 +226,6 @@ Result<std::vector<calls::Refuge>> HostRegistry::find_refuges() {
   return std::vector(answer.refuges().begin(), answer.refuges().end());
 }
 
-Result<calls::Site> HostRegistry::find_site(Vms vms) {
-  ASSIGN_OR_RETURN(const Answer answer,
-                   call([&](Request& r) { set_vms(r.mutable_find_site(), vms); }));
-  return answer.site();
-}
-
 Status HostRegistry::open_migration(const records::Migration& record, const Provisos& provisos) {
   const auto fill = [&](Request& r) {
     *r.mutable_open_migration()->mutable_record() = record;

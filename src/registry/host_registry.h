@@ -73,10 +73,9 @@ class HostRegistry {
   Result<std::vector<records::Vm>> tombstones();
   // PERMISSION_DENIED without an operator's permit.
   Status revive_vm(const records::Vm& vm, Epoch seen, const std::string& round);
-  // These three are in saves.h.
+  // These two are in saves.h.
   Result<std::vector<records::Vm>> spend_saves(Vms vms);  // Of up to kMaxGroup.
   Result<std::vector<calls::Refuge>> find_refuges();
-  Result<calls::Site> find_site(Vms vms);
 
   // Migrations and rounds that have this host at one end. A step fails with DATA_LOSS if etcd has
   // no record of it: a commit may have been lost with that.

@@ -4,7 +4,6 @@
 #include "proto/calls.grpc.pb.h"
 #include "registry/etcd_members.h"
 #include "registry/host_calls.h"
-#include "registry/local_moves.h"
 #include "registry/presence.h"
 #include "registry/server.h"
 #include "registry/write_budget.h"
@@ -30,10 +29,7 @@ class HostsService final : public calls::Hosts::Service {
         if (caller) RETURN_IF_ERROR(budget_.charge(host, *request, Clock::now()));
         if (caller && server_.security()->offer_revocations(request->rejoin().revocations()))
           RETURN_IF_ERROR(server_.admit().status());
-        calls::Request checked = *request;
-        if (!checked.sync().inventory().deeds().empty())
-          mark_forged_deeds(*checked.mutable_sync()->mutable_inventory(), server_.security());
-        return HostCalls(server_.store(), keeper).answer(host, std::move(checked));
+        return HostCalls(server_.store(), keeper).answer(host, *request);
       };
       // A revocation ends every answer from memory, so those need no look for one.
       ASSIGN_OR_RETURN(*answer,

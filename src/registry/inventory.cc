@@ -8,7 +8,6 @@
 #include "registry/generation.h"
 #include "registry/judge.h"
 #include "registry/keys.h"
-#include "registry/local_moves.h"
 #include "registry/marks.h"
 #include "registry/ownership.h"
 
@@ -133,12 +132,10 @@ class Trial {
         .passed_over = is_displaced(marks_, vm) ||
                        (!hearing_.spoken && is_overruled(marks_, vm, hearing_.generation, exists)),
         .bequeathed = is_bequeathed(marks_, vm),
-        .ceded = earlier(vm.name()).word() == Finding::CEDED &&
-                 earlier(vm.name()).record().epoch() <= vm.epoch(),
         .spoken = hearing_.spoken,
         .recovering = hearing_.recovering,
-        .forgotten = !hearing_.spoken && !migration.empty() && !is_local(migration) &&
-                     !own_.has(keys::open(host_, migration))};
+        .forgotten =
+            !hearing_.spoken && !migration.empty() && !own_.has(keys::open(host_, migration))};
     if (is_recorded(copy)) {
       evidence.record = recorded_.at(vm.name());
       const Finding asked = earlier(vm.name());
@@ -155,7 +152,6 @@ class Trial {
   Status hear(const Copy& copy) {
     const records::Vm& vm = copy.vm();
     ASSIGN_OR_RETURN(Evidence evidence, evidence_on(copy));
-    if (!is_recorded(copy)) RETURN_IF_ERROR(deeds_.weigh(vm, evidence));
     const Ruling ruling = judge(copy, evidence);
     const auto order = [&](calls::Verdict::Action action) {
       calls::Verdict& verdict = *call_.answer.add_verdicts();
@@ -165,8 +161,7 @@ class Trial {
     };
     switch (ruling.action) {
       case Ruling::kRecord:
-        if (evidence.owner == Evidence::Owner::kCeded) note_cession(*evidence.record);
-        record(vm, evidence.record, /*by_deed=*/deeds_.have_brought(vm));
+        record(vm, evidence.record);
         return ok();
       case Ruling::kWait:
         waiting_ = true;
@@ -199,35 +194,14 @@ class Trial {
   }
 
   // By the key's very bytes, which may be damaged.
-  void record(const records::Vm& vm, const std::optional<records::Vm>& recorded, bool by_deed) {
+  void record(const records::Vm& vm, const std::optional<records::Vm>& recorded) {
     Transaction& part = parts_.emplace_back(plan_replacement(recorded, vm));
     const std::string key = keys::vm(vm.name());
     if (!recorded && marks_.has(key))
       part.conditions = {Condition::equals(key, marks_.value_of(key))};
     recorded_.erase(vm.name());
     moves_records_ = true;
-    // The host keeps its deed until an answer no longer has the name.
-    by_deed ? call_.answer.add_unrecorded(vm.name()) : call_.answer.add_recorded(vm.name());
-  }
-
-  void note_cession(const records::Vm& record) {
-    Finding finding = findings_[record.name()][record.host()];
-    *finding.mutable_record() = record;
-    finding.set_word(Finding::CEDED);
-    parts_.push_back(
-        {.conditions = {Condition::equals(keys::vm(record.name()), record.SerializeAsString())},
-         .writes = writes_for(record.host(), record.name(), finding)});
-  }
-
-  // A VM that its host lacks after a local move is its destination's, to have or to have lost.
-  Result<bool> pass_on(const records::Vm& record) {
-    ASSIGN_OR_RETURN(const std::optional<records::Vm> next, deeds_.successor_of(record));
-    if (!next) return false;
-    ASSIGN_OR_RETURN(const bool moving, is_moving(record));
-    if (!moving) parts_.push_back(plan_replacement(record, *next));
-    (moving ? waiting_ : moves_records_) = true;
-    call_.answer.add_unrecorded(record.name());
-    return true;
+    call_.answer.add_recorded(vm.name());
   }
 
   // The owner finds this among its own keys, and answers with its next inventory.
@@ -253,10 +227,6 @@ class Trial {
     const Copy* const copy = found != copies_.end() && found->second->vm().uid() == record.uid()
                                  ? found->second
                                  : nullptr;
-    if (copy == nullptr) {
-      ASSIGN_OR_RETURN(const bool passed, pass_on(record));
-      if (passed) return ok();
-    }
     const Finding before = earlier(name);
     Finding::Word word = is_about(before, record) ? before.word() : Finding::NONE;
     if (copy == nullptr ||
@@ -354,7 +324,6 @@ class Trial {
   const calls::Inventory& inventory_ = call_.request.inventory();
   const Snapshot own_;
   const Hearing hearing_;
-  Deeds deeds_{inventory_, store_};
 
   // Each is by name.
   std::map<std::string, const Copy*> copies_;
@@ -365,7 +334,6 @@ class Trial {
 
   Snapshot marks_;
   std::map<std::string, std::set<std::pair<std::string, uint64_t>>> moving_;  // By host.
-  std::map<std::string, Snapshot> peers_;  // The other ends of local moves.
   std::vector<Transaction> parts_;
   size_t questions_ = 0;  // Of those.
   bool moves_records_ = false;

@@ -3,8 +3,6 @@
 #include "registry/calls_testing.h"
 #include "registry/generation.h"
 #include "registry/keys.h"
-#include "registry/local_moves.h"
-#include "security/testing.h"
 
 namespace caravan {
 namespace {
@@ -250,120 +248,6 @@ TEST_F(Inventories, ThousandsOfVmsAreRecordedLostAndDeleted) {
   EXPECT_THAT(report(b_, {}).lost(), SizeIs(many.size()));
   must(b_.tombstone_vms(many));
   EXPECT_THAT(report(b_, {}).lost(), IsEmpty());
-}
-
-class LocalMoves : public Inventories {
- protected:
-  static calls::Deed deed(const std::string& from, uint64_t epoch, const std::string& to) {
-    calls::Deed deed;
-    deed.set_source(from);
-    deed.set_destination(to);
-    *deed.add_vms() = copy_on(from, epoch)[0];
-    return deed;
-  }
-
-  static calls::Synced show(HostRegistry& host, const Vms& vms,
-                            const std::vector<calls::Deed>& deeds,
-                            Copy::State state = Copy::RESIDENT) {
-    calls::Synced answer;
-    for (int round = 0; round == 0 || (round < 10 && answer.again()); ++round) {
-      calls::Sync request = take(host, vms, state);
-      request.mutable_inventory()->mutable_deeds()->Add(deeds.begin(), deeds.end());
-      answer = must(host.sync(request));
-    }
-    EXPECT_FALSE(answer.again());
-    return answer;
-  }
-
-  const calls::Deed to_b_ = deed("a", 1, "b");
-};
-
-TEST_F(LocalMoves, TheDestinationAloneProvesOneOnceTheSourceIsAway) {
-  EXPECT_THAT(show(b_, copy_on("b", 2), {to_b_}).unrecorded(), SizeIs(1));
-  must(a_.sign_off());
-  calls::Deed forged = to_b_;
-  forged.set_disproved(true);
-  show(b_, copy_on("b", 2), {forged, deed("a", 1, "c"), deed("a", 0, "b")});
-  show(b_, copy_on("b", 2), {to_b_}, Copy::BUSY);
-  show(b_, copy_on("b", 2), {to_b_}, Copy::STOPPED);
-  show(c_, copy_on("c", 2), {to_b_});
-  EXPECT_EQ(place(), "a@1");
-
-  EXPECT_THAT(show(b_, copy_on("b", 2), {to_b_}).unrecorded(), IsEmpty());
-  EXPECT_EQ(place(), "b@2");
-  EXPECT_THAT(report(a_, {}).lost(), IsEmpty());
-  EXPECT_THAT(must(store_->read({KeyRange::under(keys::finding_on("a"))})).entries, IsEmpty());
-}
-
-TEST_F(LocalMoves, TheLastHostProvesSeveral) {
-  must(a_.sign_off());
-  show(c_, copy_on("c", 5), {deed("b", 4, "c")});
-  EXPECT_EQ(place(), "a@1");
-  show(c_, copy_on("c", 5), {deed("a", 1, "c"), deed("a", 3, "b"), deed("b", 4, "c")});
-  EXPECT_EQ(place(), "c@5");
-}
-
-TEST_F(LocalMoves, ASourceThatIsHeardFirstDoesNotCallTheVmLost) {
-  show(a_, vms_, {to_b_});
-  EXPECT_EQ(place(), "a@1");
-  EXPECT_THAT(show(a_, {}, {deed("a", 1, "c"), to_b_}).lost(), IsEmpty());
-  EXPECT_EQ(place(), "b@2");
-  EXPECT_THAT(report(b_, {}).lost(), SizeIs(1));
-}
-
-TEST_F(LocalMoves, ASourceThatRunsTheVmRefutesItsDeed) {
-  must(a_.sign_off());
-  show(b_, copy_on("b", 2), {to_b_});
-  EXPECT_THAT(report(a_, vms_).verdicts(), IsEmpty());
-  EXPECT_EQ(place(), "a@1");
-  show(b_, copy_on("b", 2), {to_b_});
-  report(a_, vms_);
-  EXPECT_THAT(show(b_, copy_on("b", 2), {to_b_}).verdicts(), Orders(Verdict::STOP));
-}
-
-TEST_F(LocalMoves, AnOldDiskOfTheSourceRefutesNothing) {
-  must(a_.sign_off());
-  show(b_, copy_on("b", 2), {to_b_});
-  calls::Sync request = take(a_, vms_);
-  request.mutable_inventory()->mutable_copies(0)->set_powered_off(true);
-  EXPECT_THAT(must(a_.sync(request)).verdicts(), Orders(Verdict::STOP));
-  EXPECT_EQ(place(), "b@2");
-}
-
-TEST_F(LocalMoves, ADeletionFollowsTheVmAndSparesItsNamesake) {
-  must(registry_.tombstone_vms(vms_));
-  must(a_.add_vms(copy_on("a", 1, /*uid=*/7)));
-  EXPECT_THAT(report(a_, copy_on("a", 1, /*uid=*/7)).verdicts(), IsEmpty());
-  EXPECT_THAT(show(c_, copy_on("c", 3), {to_b_, deed("b", 2, "c")}).verdicts(),
-              Orders(Verdict::END));
-  EXPECT_EQ(place(), "a@1");
-}
-
-TEST_F(LocalMoves, TheDeletionOfTheSourceEndsNoVmThatHadLeft) {
-  must(a_.sign_off());
-  must(registry_.tombstone_vms(vms_));
-  must(registry_.remove_host(must(registry_.seize_host("a"))));
-  EXPECT_THAT(show(b_, copy_on("b", 2), {to_b_}).verdicts(), Orders(Verdict::STOP));
-  EXPECT_THAT(show(b_, copy_on("b", 2), {to_b_}, Copy::STOPPED).verdicts(), IsEmpty());
-}
-
-TEST_F(LocalMoves, ARevivalMeanwhileOutranksTheMove) {
-  must(a_.sign_off());
-  must(revive(c_, copy_on("c", 1 + kRevivalLeap)[0], 1));
-  EXPECT_THAT(show(b_, copy_on("b", 2), {to_b_}).verdicts(), Orders(Verdict::STOP));
-}
-
-TEST_F(LocalMoves, OnlyTheSourceCanSignADeed) {
-  const TestAuthority authority;
-  const Security a = authority.of_host("a");
-  calls::Inventory inventory;
-  for (const Security& signer : {a, a, authority.of_host("b"), Security()})
-    sign(*inventory.add_deeds() = to_b_, signer);
-  inventory.mutable_deeds(1)->mutable_vms(0)->set_epoch(2);
-  mark_forged_deeds(inventory, authority.of_member());
-  std::vector<bool> disproved;
-  for (const calls::Deed& each : inventory.deeds()) disproved.push_back(each.disproved());
-  EXPECT_THAT(disproved, ElementsAre(false, true, true, true));
 }
 
 }  // namespace

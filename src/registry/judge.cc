@@ -48,10 +48,7 @@ Ruling judge(const Copy& copy, const Evidence& evidence) {
   // The deletion of a host only guesses that its peer has the VM. If the host comes back and runs
   // it, their migration has said otherwise. If it has been deleted since, the peer has the
   // tombstone.
-  // A deed shows only that a source has given leave, so one that runs the VM refutes it.
-  const bool refuted = evidence.ceded && !copy.powered_off() && !evidence.moving;
-  const bool guessed =
-      exists && (refuted || (evidence.bequeathed && record.epoch() == vm.epoch() + 1));
+  const bool guessed = exists && evidence.bequeathed && record.epoch() == vm.epoch() + 1;
   const bool outranked = exists && !here && record.epoch() >= vm.epoch() && !guessed;
   if (outranked || evidence.passed_over || (evidence.bequeathed && !exists)) {
     if (copy.never_moved() && !copy.powered_off()) return {};  // There can be no other.

@@ -12,7 +12,7 @@ namespace caravan {
 // What the registry has that bears on one copy.
 struct Evidence {
   // What the host in `record` has said of that record, if it is another host.
-  enum class Owner { kUnheard, kRuns, kHasStopped, kLacks, kGivenUp, kCeded };
+  enum class Owner { kUnheard, kRuns, kHasStopped, kLacks, kGivenUp };
 
   std::optional<records::Vm> record;  // Under the copy's name, so perhaps of another VM.
   Owner owner = Owner::kUnheard;
@@ -20,7 +20,6 @@ struct Evidence {
   std::optional<uint64_t> tombstone;  // The epoch in which the VM was deleted on the copy's host.
   bool passed_over = false;           // An operator, or a recovery, has chosen against this copy.
   bool bequeathed = false;            // The deletion of its host gave its record to a peer.
-  bool ceded = false;                 // So did a deed, since its host was last heard.
   bool spoken = true;                 // Its host has been heard in this generation.
   bool recovering = false;            // Some host is awaited.
   bool forgotten = false;             // The registry has lost the migration that it is in.

@@ -6,7 +6,6 @@
 #include "base/random.h"
 #include "registry/access.h"
 #include "registry/keys.h"
-#include "registry/listing.h"
 #include "registry/stamps.h"
 #include "registry/sync.h"
 
@@ -74,7 +73,6 @@ Result<calls::Answer> Presence::hear(const std::string& name, const calls::Reque
       host.drifted = sync.figures();
     calls::Answer same;
     *same.mutable_synced() = *host.answer;
-    same.mutable_synced()->set_site_edition(site_edition(host));
     return same;
   }
   if (asking_ >= kMostAtOnce) {
@@ -101,22 +99,7 @@ Result<calls::Answer> Presence::hear(const std::string& name, const calls::Reque
     host.figures = sync.figures();
     host.stored_at = now;
   }
-  answer->mutable_synced()->set_site_edition(site_edition(host));
   return answer;
-}
-
-uint64_t Presence::site_edition(const Host& host) {
-  return hash_text(id_, site_changes_[host.site] + rule_changes_);
-}
-
-void Presence::note_site(const std::string& name, const Write& change) {
-  if (change.key != keys::host_record(name)) return;
-  Host& host = hosts_[name];
-  if (host.recorded) ++site_changes_[host.site];
-  records::Host record;
-  if (!change.value || !record.ParseFromString(*change.value)) return;
-  host.site = site_of(record);
-  ++site_changes_[host.site];
 }
 
 bool Presence::needs_neighbours(const Host& host, const calls::Request& request) const {
@@ -173,7 +156,6 @@ Status Presence::catch_up() {
   keepers_.clear();
   awaited_.clear();
   ring_.clear();
-  ++rule_changes_;
   for (auto& [name, host] : hosts_) host = {.lapses = host.lapses, .edition = host.edition + 1};
   for (const auto& [key, entry] : all.entries) note({key, entry.value});
   seen_ = all.revision;
@@ -186,7 +168,6 @@ void Presence::note(const Write& change) {
   mirror(keepers_, keys::keeper(), change);
   mirror(awaited_, keys::awaited(), change);
   if (key == keys::heard_edition()) note_roster(change.value.value_or(""));
-  if (key.starts_with(keys::rule()) || key == keys::proviso("edition")) ++rule_changes_;
   // A new run voids nothing, since this member has seen that it lost no data. Hosts rejoin by and
   // by.
   if (key == keys::revocations() || key == keys::generation() || was_whole != awaited_.empty()) {
@@ -197,7 +178,6 @@ void Presence::note(const Write& change) {
   }
   const std::vector<std::string> parts = absl::StrSplit(key, '/');
   for (const std::string& name : parts) {
-    note_site(name, change);
     note_ring(name, change);
     if (key == keys::roster(name)) return;
     if (key == keys::alive(name)) {

@@ -58,7 +58,6 @@ class Presence {
     std::optional<api::Host> drifted;  // The latest, if they differ and are no news.
     Instant stored_at{};
 
-    std::string site;
     bool recorded = false;
     bool met = false;
     // An edition of the roster since which its neighbours (see stamps.h) have stayed the same.
@@ -70,8 +69,6 @@ class Presence {
   Status catch_up();
   void note(const Write& change) REQUIRES(mutex_);
   void note_ring(const std::string& name, const Write& change) REQUIRES(mutex_);
-  void note_site(const std::string& name, const Write& change) REQUIRES(mutex_);
-  uint64_t site_edition(const Host& host) REQUIRES(mutex_);
   void note_roster(const std::string& edition) REQUIRES(mutex_);
   bool needs_neighbours(const Host& host, const calls::Request& request) const REQUIRES(mutex_);
   std::vector<Transaction> give_up_silent() REQUIRES(mutex_);
@@ -88,8 +85,6 @@ class Presence {
   // Hosts that others may have as their neighbours, in the order of their keys.
   std::map<std::string, Host*> ring_ GUARDED_BY(mutex_);
   std::string roster_ GUARDED_BY(mutex_);
-  std::map<std::string, uint64_t> site_changes_ GUARDED_BY(mutex_);
-  uint64_t rule_changes_ GUARDED_BY(mutex_) = 0;
   bool has_answered_ GUARDED_BY(mutex_) = false;
   int asking_ GUARDED_BY(mutex_) = 0;
   std::optional<Instant> ticked_at_ GUARDED_BY(mutex_);

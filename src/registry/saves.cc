@@ -146,29 +146,4 @@ Result<std::vector<calls::Refuge>> find_refuges(Store& store, const std::string&
   return refuges;
 }
 
-Result<calls::Site> find_site(Store& store, const std::string& host,
-                              std::span<const records::Vm> vms) {
-  ASSIGN_OR_RETURN(const Surroundings around, surroundings_of(store, host, kMostNeighbours + 1));
-  calls::Site site;
-  for (const HostEntry& each : around.neighbours) {
-    records::Host& neighbour = *site.add_neighbours();
-    neighbour.set_name(each.record.name());
-    neighbour.set_data_address(each.record.data_address());
-    neighbour.set_version(each.record.version());
-  }
-  if (around.rules.empty()) return site;
-  site.set_has_rules(true);
-  ASSIGN_OR_RETURN(const Bound bound, bound_among(store, vms, around.rules));
-  for (const records::Vm& vm : vms) {
-    for (const api::Rule* const rule : bound.at(vm.name())) {
-      calls::Binding& binding = *site.add_bindings();
-      binding.set_vm(vm.name());
-      binding.set_uid(vm.uid());
-      binding.set_rule(rule->name());
-      binding.set_stays(rule->kind() == api::Rule::STAY);
-    }
-  }
-  return site;
-}
-
 }  // namespace caravan

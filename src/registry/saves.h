@@ -22,9 +22,4 @@ Result<std::vector<records::Vm>> spend_saves(Store& store, const Incarnation& se
 // keeps from it.
 Result<std::vector<calls::Refuge>> find_refuges(Store& store, const std::string& host);
 
-// What a host keeps for a local move: the others of its site, and the rules that bind `vms`.
-inline constexpr size_t kMostNeighbours = 256;
-Result<calls::Site> find_site(Store& store, const std::string& host,
-                              std::span<const records::Vm> vms);
-
 }  // namespace caravan

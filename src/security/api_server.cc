@@ -202,20 +202,15 @@ class ApiServer::Calls final : public hooks::ServerInterceptorFactoryInterface {
 };
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Security& security,
-                                                    grpc::Service& service, Grants grants,
-                                                    const Local* local) {
-  std::vector services = {&service};
-  if (local != nullptr) services.push_back(&local->service);
-  auto allows = [security, grants = std::move(grants), own = local != nullptr ? local->calls : ""](
-                    const Principal& who, const std::string& method) {
+                                                    grpc::Service& service, Grants grants) {
+  auto allows = [grants = std::move(grants)](const Principal& who, const std::string& method) {
     return who.role == Role::kOperator ||
-           (grants.contains(who.role) && grants.at(who.role).contains(method)) ||
-           (!own.empty() && method.starts_with(own) && who == security->holder());
+           (grants.contains(who.role) && grants.at(who.role).contains(method));
   };
   return start(address,
                std::make_shared<Gate>(security, std::move(allows), ApiConnections::kMostOfAKind,
                                       ApiConnections::kPatience),
-               services);
+               {&service});
 }
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start_for_all(

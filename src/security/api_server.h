@@ -26,12 +26,6 @@ class ApiServer {
   static constexpr size_t kMostViewersCalls = 128;              // Each has a thread.
   static constexpr size_t kMostViewersRequestBytes = 1 * kMiB;  // Once it is decoded.
 
-  // A second service, whose `calls` the server's own certificate may make too.
-  struct Local {
-    grpc::Service& service;
-    std::string calls;  // What their names begin with.
-  };
-
   // The calls that each role may make, such as "/caravan.api.Agent/GetHost".
   using Grants = std::map<Principal::Role, std::set<std::string>>;
 
@@ -39,8 +33,7 @@ class ApiServer {
   // latest credentials, and each call is checked against the latest revocations. The service must
   // outlive the server.
   static Result<std::unique_ptr<ApiServer>> start(Endpoint address, const Security& security,
-                                                  grpc::Service& service, Grants grants = {},
-                                                  const Local* local = nullptr);
+                                                  grpc::Service& service, Grants grants = {});
   // Likewise, but it admits every role, and leaves the rest to the methods. `most_unknown` limits
   // the connections that have yet to make a call, and `patience` how long they may take.
   static Result<std::unique_ptr<ApiServer>> start_for_all(

@@ -63,8 +63,7 @@ class HostVerifier final : public tls::ExternalCertificateVerifier {
     const grpc::string_ref pem = request->peer_cert();
     const Result<Principal> peer = keyring_->vet({pem.data(), pem.size()});
     *verdict = to_grpc(peer.status());
-    const bool any_host = peer.ok() && expected_.name == kAnyHost && peer->role == expected_.role;
-    if (peer.ok() && *peer != expected_ && !any_host) {
+    if (peer.ok() && *peer != expected_) {
       *verdict = to_grpc(error(Code::kPermissionDenied, "expected {}, but {} answered",
                                describe(expected_), describe(*peer)));
     }

@@ -200,33 +200,5 @@ TEST(Exploration, TheCommitOfTwoRounds) {
       IsSupersetOf({"committed", "parted", "taken back", "aborted in etcd", "quarantined"}));
 }
 
-TEST(Exploration, OneGuestWhoseArbiterIsItsDestination) {
-  EXPECT_THAT(
-      explore({.guests = 1, .start = Start::kReady, .faults = 1, .writes = 1, .local = true}),
-      IsSupersetOf({"committed", "taken back", "waits for its arbiter", "forgotten"}));
-}
-
-TEST(Exploration, TheLocalCommitOfOneGuest) {
-  for (const Scope scope :
-       {Scope{.guests = 1, .start = Start::kAudited, .faults = 2, .local = true},
-        Scope{.guests = 1, .start = Start::kAudited, .faults = 2, .mortal = true, .local = true},
-        Scope{.guests = 1, .start = Start::kAudited, .faults = 2, .disks = true, .local = true}}) {
-    EXPECT_THAT(explore(scope),
-                IsSupersetOf({"committed", "taken back", "waits for its arbiter", "forgotten"}));
-  }
-}
-
-TEST(Exploration, TheLocalCommitOfTwoGuests) {
-  for (const bool each : {false, true}) {
-    EXPECT_THAT(
-        explore({.guests = 2,
-                 .commit_each = each,
-                 .start = Start::kAudited,
-                 .faults = each ? 1 : 2,
-                 .local = true}),
-        IsSupersetOf({"committed", "parted", "taken back", "waits for its arbiter", "forgotten"}));
-  }
-}
-
 }  // namespace
 }  // namespace caravan::explore

@@ -66,7 +66,6 @@ class World::Explorer {
   // What may happen between a host and etcd, and what an operator may order.
   void registry();
   template <typename P>
-  void hears_of_loss(Host<P> World::*side);
   template <typename P>
   void calls(Host<P> World::*side, size_t index);
   template <typename P>
@@ -97,14 +96,6 @@ class World::Explorer {
   }
 
   template <typename P>
-  static void quarantine(Host<P>& host, const Guests& guests) {
-    for (const GuestIndex guest : guests) {
-      Copy& copy = host.copies[raw(guest)];
-      if (!copy.awaits_outcome()) continue;
-      copy.standing = Standing::kQuarantined;
-      copy.running = false;
-    }
-  }
 
   static bool has_copies_for(const std::vector<Copy>& copies, uint32_t round) {
     return std::ranges::any_of(copies, [&](const Copy& copy) {

@@ -53,21 +53,16 @@ void World::Explorer::deaths(Host<P> World::*side) {
   const auto restart = [=](World& next) { Explorer::restart(next, next.*side); };
   if (host.life == Life::kDead) return may_happen("the host is back, with nothing", restart);
   if (host.life == Life::kAgentDown) {
+    may("the agent restarts", restart);
     const auto before_leave = [](const Copy& copy) { return copy.memory.before_leave; };
-    const bool some_come_home = std::ranges::any_of(host.copies, before_leave);
-    const char* const name = "an agent without etcd resumes the guests that had no leave";
-    const auto resume = [=](World& next) {
-      next.now_ += kLeaseWait;
-      for (Copy& copy : (next.*side).copies) {
-        if (std::exchange(copy.memory.before_leave, false))
-          copy = {Standing::kResident, true, kNever, std::nullopt, copy.memory};
-      }
-    };
-    if (some_come_home && world_.scope_->local) {
-      may(name, resume);
-    } else {
-      if (!kSource || world_.has_arbiter()) may("the agent restarts", restart);
-      if (some_come_home) may_happen(name, resume);
+    if (std::ranges::any_of(host.copies, before_leave)) {
+      may_happen("an agent without etcd resumes the guests that had no leave", [=](World& next) {
+        next.now_ += kLeaseWait;
+        for (Copy& copy : (next.*side).copies) {
+          if (std::exchange(copy.memory.before_leave, false))
+            copy = {Standing::kResident, true, kNever, std::nullopt, copy.memory};
+        }
+      });
     }
   } else {
     may_fail(kSource ? "the source's agent dies" : "the destination's agent dies",
@@ -103,7 +98,6 @@ void World::Explorer::restart(World& world, Host<P>& host) {
     if (copy.standing == Standing::kArriving) copy.killed = true;
     if (copy.killed || !copy.whole()) copy = {.killed = copy.killed};
   }
-  if (world.etcd_.lost) return quarantine(host, world.terms_->all_guests());
   for (uint32_t round = 0; host.kPart == Part::kSource && round < world.etcd_.rounds.size();
        ++round) {
     const Keys& keys = world.etcd_.rounds[round];

@@ -101,8 +101,6 @@ const char* World::unsafe() const {
     if (here.whole() && !moved && here.memory.version < acknowledged_[raw(guest)])
       return "P4: the source's copy lacks a write that a client saw";
     if (end == nullptr || contains(etcd_.deleted, guest)) continue;
-    // A source whose arbiter has forgotten the round says that it does not know, and runs no copy.
-    if (etcd_.lost && end->verdict == Verdict::kUnconfirmed && !executes(here)) continue;
     const bool given_up = is<source_loan::Gone>(source_.parties.front().protocol.loan(guest));
     if (given_up ? !etcd_.lists(guest) : moved)
       return "P9: the source is wrong about which guests have moved";
@@ -127,23 +125,8 @@ void World::judge_need_of_operator() {
   if (faults_ <= 1 && !died_between_list_and_word_) violation_ = "a single fault needs an operator";
 }
 
-// What a local move costs: the copies that have leave wait for the destination, or for an operator.
-const char* World::unsettled_without_arbiter() const {
-  for (const Part host : {Part::kSource, Part::kDestination}) {
-    for (const GuestIndex guest : terms_->all_guests()) {
-      const Copy& copy = copy_on(host, guest);
-      if (!copy.whole() || (copy.standing == Standing::kResident && executes(copy))) continue;
-      if (!copy.round) return "P4: a guest that has no leave waits for the arbiter";
-      if (has_arbiter() && copy.standing != Standing::kQuarantined)
-        return "a copy waits for an arbiter that has forgotten it";
-    }
-  }
-  return nullptr;
-}
-
 // A host that has died may be gone for good.
 const char* World::unsettled() const {
-  if (!has_arbiter() || etcd_.lost) return unsettled_without_arbiter();
   if (!finished(destination_)) return "the destination never finishes";
   // A source that has lost all of a round leaves the outcome to the destination, which may have it.
   const bool defers = destination_.life == Life::kDead &&
@@ -177,8 +160,7 @@ const char* World::unsettled() const {
 
 std::string World::ending() const {
   const auto any = [&](auto wanted) { return std::ranges::any_of(etcd_.rounds, wanted); };
-  if (!has_arbiter() && has(source_.copies, Standing::kLent)) return "waits for its arbiter";
-  if (needs_operator()) return etcd_.lost ? "forgotten" : "quarantined";
+  if (needs_operator()) return "quarantined";
   if (parted()) return "parted";
   if (silent_copy_ended_ && faults_ == 1) return "a silent copy ended";
   const Guests all = terms_->all_guests();

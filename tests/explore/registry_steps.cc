@@ -7,18 +7,6 @@
 namespace caravan::explore {
 
 void World::Explorer::registry() {
-  if (!world_.has_arbiter()) {
-    return may_happen("the arbiter's file is lost", [](World& next) {
-      next.etcd_.lost = true;
-      next.etcd_.orphans.clear();
-    });
-  }
-  if (world_.etcd_.lost) {
-    actor_ = Part::kSource;
-    hears_of_loss(&World::source_);
-    actor_ = Part::kDestination;
-    return hears_of_loss(&World::destination_);
-  }
   actor_ = Part::kSource;
   for (size_t i = 0; i < world_.source_.parties.size(); ++i) calls(&World::source_, i);
   source_closes_records();
@@ -31,25 +19,6 @@ void World::Explorer::registry() {
         std::vector<EtcdCall>& orphans = next.etcd_.orphans;
         if (takes_effect) next.etcd_.serve(orphans[i]);
         orphans.erase(orphans.begin() + static_cast<ptrdiff_t>(i));
-      });
-    }
-  }
-}
-
-// A Driver tells its protocol so, and a Settlement quarantines its copies.
-template <typename P>
-void World::Explorer::hears_of_loss(Host<P> World::*side) {
-  const Host<P>& host = world_.*side;
-  for (size_t i = 0; i < host.parties.size(); ++i) {
-    const Party<P>& party = host.parties[i];
-    if (party.call && party.call->answer) {
-      calls(side, i);
-    } else if (party.call || request_of(host, party)) {
-      may(Part::kEtcd, "the arbiter has forgotten it", [&](World& next) {
-        Host<P>& told = next.*side;
-        told.parties[i].call.reset();
-        if (!party.recovered_round) return next.step(told, i, Forgotten{});
-        quarantine(told, pop(told.parties, i).members);
       });
     }
   }
@@ -176,7 +145,7 @@ void World::Explorer::operators() {
     }
   };
   // Nothing else ends the wait for a destination that is gone for good.
-  if (world_.destination_.life == Life::kDead && world_.has_arbiter() &&
+  if (world_.destination_.life == Life::kDead &&
       std::ranges::none_of(found_, &Successor::progress) &&
       std::ranges::any_of(world_.source_.copies, &Copy::awaits_outcome)) {
     return may("an operator cancels at last", [&](World& next) {

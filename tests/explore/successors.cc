@@ -63,7 +63,6 @@ bool World::Explorer::add(World&& next, const char* name, bool progress) {
 
 // It may also be cut short by the agent's death, after any of its effects.
 void World::Explorer::may(Part actor, const char* name, const Action& action) {
-  if (world_.scope_->local && actor == Part::kEtcd) actor = Part::kDestination;
   World next = copy_of_world();
   next.crash_after_ = SIZE_MAX;
   action(next);

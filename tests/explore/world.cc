@@ -145,8 +145,7 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
             acknowledged_[raw(guest)] = ++memory.version;
           },
           [&](Quarantine) {
-            if (copy.running && !etcd_.lost)
-              violation_ = "a guest that runs ahead is put in quarantine";
+            if (copy.running) violation_ = "a guest that runs ahead is put in quarantine";
             if (copy.whole())
               copy = {Standing::kQuarantined, false, kNever, copy.round, {memory.version}};
           },
@@ -263,7 +262,6 @@ void World::take_checkpoint(GuestIndex guest, bool last) {
 // What a destination without a last word tells a source that dials again. The agent waits until the
 // whole migration is settled, and so says no more than this.
 Guests World::dead_by_etcd() const {
-  if (etcd_.lost) return {};
   Guests dead = without(terms_->all_guests(), etcd_.deleted);
   std::erase_if(dead, [&](GuestIndex guest) {
     const Copy& copy = copy_on(Part::kDestination, guest);

@@ -103,7 +103,6 @@ struct Etcd {
       orphans;  // Nobody waits for these any more, but they may still take effect.
   Guests deleted;
   Guests reclaimed;
-  bool lost = false;  // Only the judge still sees the keys.
 
   Event serve(const EtcdCall& call);
   bool would_write(const EtcdCall& call) const;
@@ -146,9 +145,6 @@ struct Scope {
   bool mortal = false;            // Their memory dies with their processes.
   bool lendable = true;
   bool disks = false;  // They outlast a power cut.
-  // The destination's agent takes the place of etcd. It stands still and dies with that, and has
-  // its keys again after a restart, unless its file is lost.
-  bool local = false;
 };
 
 struct Successor;
@@ -197,7 +193,6 @@ class World {
   void judge_kill(GuestIndex guest);
   void judge_abort_by_source(uint32_t round);
   std::optional<Part> settled_owner(GuestIndex guest) const;
-  const char* unsettled_without_arbiter() const;
   bool parted() const;
   bool has_doubtful_disk(GuestIndex guest) const;
   bool needs_operator() const;
@@ -206,7 +201,6 @@ class World {
   const Copy& copy_on(Part host, GuestIndex guest) const {
     return (host == Part::kSource ? source_.copies : destination_.copies)[raw(guest)];
   }
-  bool has_arbiter() const { return !scope_->local || destination_.life == Life::kUp; }
   bool executes(const Copy& copy) const { return copy.running && now_ < copy.lease_end; }
   std::set<Instant> deadlines() const;
   bool is_soon(Instant at) const { return at - now_ <= kSilenceLimit; }

@@ -47,9 +47,7 @@ Agent::Agent(const AgentOptions& options, Host host, Folder& disk, const TlsCont
       templates_(host_, disk),
       loop_(host_, std::make_unique<Alarm>(due)),
       exchange_(host_, templates_, tls),
-      data_port_(migrations_, tls) {
-  data_port_.open(exchange_);
-}
+      data_port_(migrations_, exchange_, tls) {}
 
 void Agent::catch_up() {
   HostRegistry& registry = host_.registry;

@@ -15,7 +15,6 @@
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
 #include "agent/daemon/native_save_folder.h"
-#include "agent/daemon/port_ledger.h"
 #include "agent/daemon/ports.h"
 #include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
@@ -121,7 +120,7 @@ Search search_for(const AgentOptions& options, const sigset_t& endings) {
 }
 
 // The state folder's token counts only if it finds something. Otherwise this waits for etcd's,
-// unless the host may have work to do without that: to resume saved VMs, or a local move.
+// unless the host may have work to do without that: to resume saved VMs.
 Result<Orphans> find_inheritance(const AgentOptions& options, HostRegistry& registry,
                                  bool works_alone, const sigset_t& endings) {
   if (const std::optional<std::string> remembered = remembered_token(options)) {
@@ -191,7 +190,7 @@ Residents residents_of(HostLock& lock, Hypervisor& hypervisor) {
 // so each attempt has its own checks.
 Result<Incarnation> join_fleet(HostRegistry& registry, const AgentOptions& options,
                                const records::Host& record, const Residents& residents,
-                               const sigset_t& endings, bool waits_for_etcd = true) {
+                               const sigset_t& endings) {
   const auto attempt = [&]() -> Result<Incarnation> {
     RETURN_IF_ERROR(confirm_token(registry, options, record.token(), search_for(options, endings)));
     RETURN_IF_ERROR(confirm_machine(registry, options, residents));
@@ -202,7 +201,6 @@ Result<Incarnation> join_fleet(HostRegistry& registry, const AgentOptions& optio
     const Instant deadline = Clock::now() + 7s;
     while ((self = attempt()).status().code() == Code::kAlreadyExists && Clock::now() < deadline)
       std::this_thread::sleep_for(250ms);
-    if (absl::IsUnavailable(self.status()) && !waits_for_etcd) return ok();
     if (absl::IsAlreadyExists(self.status()) && last_agent_may_be_gone(registry, options))
       self = error(Code::kUnavailable, "the last agent has yet to be missed");
     return self.status();
@@ -286,22 +284,17 @@ bool every_vm_has_a_process(Host& host) {
 }
 
 // Joins the fleet, settles what the last agent left, and only then takes commands and migrations.
-// Until then it serves its residents, and can save, resume and locally move them.
+// Until then it serves its residents, and can save and resume them.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
                         GuestPorts& guest_ports, Orphans& orphans, EventLog& events,
-                        NoticeReader& notices, SiteFile& site, const Uptime& uptime,
-                        const sigset_t& endings, const std::function<Result<Incarnation>()>& join) {
+                        NoticeReader& notices, const Uptime& uptime, const sigset_t& endings,
+                        const std::function<Result<Incarnation>()>& join) {
   Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
   NativeSaveFolder save_folder = save_folder_of(options);
   Saves saves({host, save_folder, [&](const Deed& deed) { events.note(deed); },
                std::bind_front(&GuestPorts::lease, &guest_ports)},
               migrations);
   saves.recover();
-  LocalMoves local_moves(host, migrations, site, options.state_dir / (options.name + ".local"),
-                         ports.tls(), ports.data_address());
-  local_moves.recover();
-  PortLedger ledger(host, guest_ports, local_moves, options.listen.ip());
-  ports.open_locally(host, migrations, saves, local_moves);
   const auto on_ending = [&] { rescue_vms_if_host_goes_down(saves, options, endings); };
 
   const Result<Incarnation> self = join();
@@ -324,11 +317,7 @@ bool every_vm_has_a_process(Host& host) {
     on_ending();
     quit(status);
   };
-  loop.add({.hear = [&](const auto&, const auto& answer) {
-    notices.hear(answer.notices());
-    site.hear(answer);
-    ports.local().note_heard();
-  }});
+  loop.add({.hear = [&](const auto&, const auto& answer) { notices.hear(answer.notices()); }});
   catch_up([&] {  // First, so that nobody who is revoked is obeyed.
     const Result<calls::Synced> answer = host.registry.sync();
     if (answer.ok()) notices.hear(answer->notices());
@@ -343,16 +332,16 @@ bool every_vm_has_a_process(Host& host) {
     return ok();
   });
   orphans.end_forwarders();
-  ledger.note_registered();
+  guest_ports.open([&](const PortBlocks::Choice& choose) {
+    // Nobody adopts the addresses that an earlier agent left redirecting.
+    const Duration cooldown = kRedirectFor + GuestPorts::kCooldown;
+    return host.registry.hold_ports(options.listen.ip(), cooldown, choose);
+  });
   catch_up([&] { return template_reports.restore(); });  // No running guest waits for it.
   saves.note_registered();
 
   std::thread([&] {
-    keep_house(host, templates, migrations, guest_ports, events, loop, options.history, [&] {
-      ledger.catch_up();
-      site.refresh(host);
-      local_moves.tend();
-    });
+    keep_house(host, templates, migrations, guest_ports, events, loop, options.history);
   }).detach();
   Cached<api::Census> census = census_of(host);
   uptime.note_running();
@@ -391,7 +380,6 @@ Status run_agent(const AgentOptions& options) {
                    connect_as_host(options.etcd_urls, options.security, hash_text(options.name)));
   HostRegistry registry(options.name, std::move(channel));
   MemoFile memo(options, registry);
-  SiteFile site(options);
   EventLog events(registry, options.name);
   NoticeReader notices(options, events);
   Uptime uptime(options);
@@ -400,8 +388,7 @@ Status run_agent(const AgentOptions& options) {
 
   NativeSaveFolder save_folder = save_folder_of(options);
   const bool has_saves = Saves::any_in(save_folder);
-  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry,
-                                                     has_saves || site.has_neighbours(), endings));
+  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, has_saves, endings));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,
                    open_store(options, std::move(orphans.arena)));
   records::Host record = record_of(options, ports, orphans, *store);
@@ -411,9 +398,7 @@ Status run_agent(const AgentOptions& options) {
     ASSIGN_OR_RETURN(orphans.arena_lock, lock_arena(store->arena()));
   }
   if (orphans.guests.empty() && !has_saves) {
-    self = join_fleet(registry, options, record, {}, endings, !site.has_neighbours());
-    if (!site.has_neighbours() || !absl::IsUnavailable(self.status()))
-      RETURN_IF_ERROR(self.status());
+    ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, {}, endings));
   }
 
   ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.claim));
@@ -446,7 +431,7 @@ Status run_agent(const AgentOptions& options) {
             options.security,
             &unmade};
   host.disks = &disks;
-  serve(options, host, ports, guest_ports, orphans, events, notices, site, uptime, endings, [&] {
+  serve(options, host, ports, guest_ports, orphans, events, notices, uptime, endings, [&] {
     if (self.ok()) return self;
     return join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
   });

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/threads.h"
 #include "migration/transport/greeting.h"
@@ -28,41 +27,19 @@ void DataPort::accept_one(const Fd& listener) {
   });
 }
 
-void DataPort::open(TemplateExchange& exchange) {
-  exchange_ = &exchange;
-  starting_.close();
-}
-
-// A local move's destination may come for a base disk. Any other caller must meet the silence of
-// a port that is not served yet, so it is refused only once it has given up.
-Status DataPort::await_opening(const wire::Hello& hello) {
-  if (starting_.closed() || is_local(hello.migration()) ||
-      (hello.stream() == wire::Hello::TEMPLATE && local_ != nullptr && local_->under_way()) ||
-      !starting_.wait(kSilenceLimit - 100ms))
-    return ok();
-  std::this_thread::sleep_for(kSilenceLimit);
-  return error(Code::kUnavailable, "the agent has yet to reach a member");
-}
-
 Status DataPort::admit_caller(Fd socket) {
   std::shared_ptr<Gathering> gathering;
   const auto admit = [&](const wire::Hello& hello) -> Status {
-    RETURN_IF_ERROR(await_opening(hello));
-    if (hello.stream() == wire::Hello::ARBITER)
-      return local_ != nullptr ? ok() : invalid("this host takes no local moves");
     if (hello.stream() == wire::Hello::TEMPLATE) return ok();
     ASSIGN_OR_RETURN(gathering, gathering_for(hello));
     return ok();
   };
-  const Duration patience = (starting_.closed() ? 1 : 2) * kSilenceLimit;
-  ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), tls_, patience, admit));
+  ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), tls_, kSilenceLimit, admit));
   if (!gathering) {
     MutexLock lock(mutex_);
     caller.stream->draw_on(allowance_of(caller.hello.source()));
     lock.unlock();
-    if (caller.hello.stream() == wire::Hello::ARBITER) return local_->serve(caller);
-    TemplateExchange* const exchange = exchange_;
-    return exchange != nullptr ? exchange->serve(std::move(caller)) : local_->serve_base(caller);
+    return exchange_.serve(std::move(caller));
   }
   if (!gathering->received.exchange(true)) {
     const MutexLock lock(receiving_);

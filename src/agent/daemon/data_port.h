@@ -6,11 +6,9 @@
 #include <semaphore>
 #include <string>
 
-#include "agent/daemon/local_moves.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/host/migrations.h"
 #include "base/mutex.h"
-#include "base/notifier.h"
 #include "migration/transport/link.h"
 #include "migration/transport/tls.h"
 
@@ -20,11 +18,8 @@ namespace caravan {
 // Hosts that fetch a template come here too.
 class DataPort {
  public:
-  DataPort(Migrations& migrations, TlsContext tls, LocalMoves* local = nullptr)
-      : migrations_(migrations), local_(local), tls_(std::move(tls)) {}
-
-  // Until this, only local moves are answered, and other callers are left to wait.
-  void open(TemplateExchange& exchange);
+  DataPort(Migrations& migrations, TemplateExchange& exchange, TlsContext tls)
+      : migrations_(migrations), exchange_(exchange), tls_(std::move(tls)) {}
 
   [[noreturn]] void serve(const Fd& listener);
   void accept_one(const Fd& listener);  // Of a caller that waits. It is greeted in the background.
@@ -41,14 +36,11 @@ class DataPort {
   };
 
   Status admit_caller(Fd socket);
-  Status await_opening(const wire::Hello& hello);
   Result<std::shared_ptr<Gathering>> gathering_for(const wire::Hello& hello);
   std::shared_ptr<Allowance> allowance_of(const std::string& source) REQUIRES(mutex_);
 
   Migrations& migrations_;
-  LocalMoves* const local_;
-  std::atomic<TemplateExchange*> exchange_ = nullptr;
-  Notifier starting_;
+  TemplateExchange& exchange_;
   const TlsContext tls_;
   // Strangers can hold up only this many threads, each for a few seconds.
   std::counting_semaphore<> greeters_{256};

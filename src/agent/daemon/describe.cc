@@ -54,11 +54,6 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
     description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.describe_activity());
   }
-  if (const std::string round = vm.metadata().migration.str();
-      is_local(round) && awaits_outcome(vm) && vm.observer == nullptr && !is_quarantined(vm)) {
-    description.set_state(api::Vm::UNKNOWN);
-    description.set_note("it waits for the destination of migration " + migration_of(round));
-  }
   if (vm.observer != nullptr) {
     description.set_state(api::Vm::MIGRATING);
     description.set_migration(migration_of(vm.metadata().migration.str()));
@@ -169,27 +164,6 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
   if (names.names_size() == 1 && list.vms_size() == 1)
     *list.mutable_copy() = describe_copy(*host.hypervisor.find(names.names(0)));
   return list;
-}
-
-void add_departed(const Host& host, const api::Names& names, api::VmList& list) {
-  if (host.arbiters == nullptr) return;
-  std::map<std::string, std::string> destinations;
-  for (const calls::Deed& deed : host.arbiters->deeds()) {
-    for (const records::Vm& vm : deed.vms()) {
-      if (deed.source() == host.name()) destinations[vm.name()] = deed.destination();
-    }
-  }
-  for (const api::Vm& vm : list.vms()) destinations.erase(vm.name());
-  for (const std::string& name : names.names()) {
-    const auto departed = destinations.extract(name);
-    if (!departed) continue;
-    api::Vm& vm = *list.add_vms();
-    vm.set_name(name);
-    vm.set_host(host.name());
-    vm.set_state(api::Vm::UNKNOWN);
-    vm.set_note(fmt::format("a local drain has sent it to {}, which etcd has yet to record",
-                            departed.mapped()));
-  }
 }
 
 }  // namespace caravan

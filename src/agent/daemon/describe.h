@@ -13,7 +13,5 @@ api::Host describe_host(const Host& host, const Templates& templates);
 // No names means all. Names that the host does not know are left out.
 api::VmList describe_vms(const Host& host, const Migrations& migrations,
                          const api::Names& names = {});
-// Those that the registry may still give this host after a local move, which are not lost.
-void add_departed(const Host& host, const api::Names& names, api::VmList& list);
 
 }  // namespace caravan

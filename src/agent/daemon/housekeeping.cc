@@ -52,8 +52,7 @@ void RosterKeeper::update(Host& host, const Migrations& migrations) {
 }
 
 void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
-                GuestPorts& ports, EventLog& events, SyncLoop& loop, Duration history,
-                const std::function<void()>& also) {
+                GuestPorts& ports, EventLog& events, SyncLoop& loop, Duration history) {
   ::pthread_setname_np(::pthread_self(), "housekeeping");
   const Duration sweep_interval = std::min<Duration>(history / 4, 1h);
   api::Host told;
@@ -66,7 +65,6 @@ void keep_house(Host& host, const Templates& templates, const Migrations& migrat
     roster.update(host, migrations);
     note_quarantines(host, migrations, events);
     ports.tend().IgnoreError();  // A VM that finds no port reserved asks again, and says why not.
-    also();
     if (Clock::now() >= next_sweep) {
       expire_migrations(host, migrations, history);
       next_sweep = Clock::now() + sweep_interval;

@@ -23,8 +23,7 @@ class RosterKeeper {
 // Hastens the heartbeat when the host's figures have news, keeps
 // ports reserved for new VMs, notes the ends of migrations that wait for an operator, and lets the
 // records of migrations expire once they are older than `history`.
-[[noreturn]] void keep_house(
-    Host& host, const Templates& templates, const Migrations& migrations, GuestPorts& ports,
-    EventLog& events, SyncLoop& loop, Duration history, const std::function<void()>& also = [] {});
+[[noreturn]] void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
+                             GuestPorts& ports, EventLog& events, SyncLoop& loop, Duration history);
 
 }  // namespace caravan

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "agent/daemon/roles.h"
-#include "agent/host/vm_disks.h"
 
 namespace caravan {
 namespace {
@@ -37,9 +36,8 @@ Status Ports::listen() {
 
 Status Ports::listen_for_api() {
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  const ApiServer::Local local{local_, fmt::format("/{}/", api::Local::service_full_name())};
-  ASSIGN_OR_RETURN(api_, ApiServer::start(options_.listen, options_.security, service_,
-                                          calls_by_role(), &local));
+  ASSIGN_OR_RETURN(api_,
+                   ApiServer::start(options_.listen, options_.security, service_, calls_by_role()));
   return ok();
 }
 
@@ -51,27 +49,11 @@ Status Ports::listen_for_http(Endpoint address) {
   return ok();
 }
 
-void Ports::open_locally(Host& host, Migrations& migrations, Saves& saves, LocalMoves& moves) {
-  local_.open(host, migrations, saves, moves, api_address());
-  data_port_.emplace(migrations, tls_, &moves);
-  std::thread([this, &host, &moves] {
-    // Disks that a local move brings or takes away must not wait for a member either.
-    if (starting_.wait(1s)) {
-      host.platform.spawn("disks", [this, &host, &moves] {
-        while (starting_.wait(500ms)) {
-          if (moves.any()) host.disks->tend();
-        }
-      });
-    }
-    data_port_->serve(data_listener_);
-  }).detach();
-}
-
 void Ports::open(Host& host, Templates& templates, Migrations& migrations,
                  Cached<api::Census>& census) {
   TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
-  data_port_->open(exchange);
-  starting_.close();
+  data_port_.emplace(migrations, exchange, tls_);
+  std::thread([this] { data_port_->serve(data_listener_); }).detach();
   monitor_.open(host, migrations, census);
   service_.open(host, templates, exchange, migrations, census);
 }

@@ -4,7 +4,6 @@
 
 #include "agent/daemon/agent.h"
 #include "agent/daemon/data_port.h"
-#include "agent/daemon/local_service.h"
 #include "agent/daemon/monitor.h"
 #include "agent/daemon/service.h"
 #include "migration/transport/tls.h"
@@ -29,19 +28,16 @@ class Ports {
       : options_(options),
         tls_(tls),
         service_(options, events, notices, uptime, memo),
-        local_(options.security, events),
         monitor_(events, notices) {}
 
   Status listen();
   // From here on, it and these must last as long as the process.
-  void open_locally(Host& host, Migrations& migrations, Saves& saves, LocalMoves& moves);
   void open(Host& host, Templates& templates, Migrations& migrations, Cached<api::Census>& census);
 
   Endpoint api_address() const { return api_->address(); }
   Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
   const TlsContext& tls() const { return tls_; }
   Monitor& monitor() { return monitor_; }
-  LocalService& local() { return local_; }
 
  private:
   Status listen_for_api();
@@ -51,11 +47,9 @@ class Ports {
   const TlsContext& tls_;
   std::optional<TemplateExchange> exchange_;
   Service service_;
-  LocalService local_;
   std::unique_ptr<ApiServer> api_;
   Fd data_listener_;
   std::optional<DataPort> data_port_;
-  Notifier starting_;
   Monitor monitor_;
   std::unique_ptr<HttpServer> http_;
 };

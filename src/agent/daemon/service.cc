@@ -276,7 +276,6 @@ grpc::Status Service::ListVms(Context* context, const api::Names* request, api::
     api::VmList list = describe_vms(*host_, *migrations_, *request);
     // So that a VM which is called lost stays so if this host goes away.
     if (list.vms_size() < request->names_size()) host_->reconciler->flush();
-    add_departed(*host_, *request, list);
     return list;
   });
 }

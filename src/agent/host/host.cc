@@ -4,21 +4,12 @@
 
 namespace caravan {
 
-std::shared_ptr<HostRegistry> Host::arbiter_of(const std::string& id) const {
-  if (arbiters != nullptr && is_local(id)) return arbiters->of(id);
-  return {std::shared_ptr<void>(), &registry};
-}
-
 Status Host::check_open() const {
   ASSIGN_OR_RETURN(const HostEntry entry, registry.host(name()));
   if (entry.cordoned) {
     return error(Code::kFailedPrecondition,
                  "host {0} is cordoned and takes no VMs; see `caravan host uncordon {0}`", name());
   }
-  return check_not_draining();
-}
-
-Status Host::check_not_draining() const {
   const Locked locked(lock);
   if (drain.empty()) return ok();
   return error(Code::kFailedPrecondition,

@@ -6,7 +6,6 @@
 #include <set>
 #include <string>
 
-#include "agent/host/arbiters.h"
 #include "agent/host/folder.h"
 #include "agent/host/platform.h"
 #include "agent/host/workers.h"
@@ -35,7 +34,6 @@ struct Host {
   const Security security;
   Folder* const unmade = nullptr;  // For the notes of unmade_vms.h, if it keeps any.
   VmDisks* disks = nullptr;        // A simulated host has none.
-  Arbiters* arbiters = nullptr;    // Nor these.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
   // When the host is to be taken away. No VM moves here until then, unless a drain has ended and
@@ -61,11 +59,8 @@ struct Host {
     const Locked locked(lock);
     registry_away = !answers;
   }
-  // Who decides a migration or a round: the registry, unless it is a local one.
-  std::shared_ptr<HostRegistry> arbiter_of(const std::string& id) const;
   // OK if the host takes new VMs.
   Status check_open() const EXCLUDES(host_lock);
-  Status check_not_draining() const EXCLUDES(host_lock);  // The part that needs no member.
 
   // One that this host owns and that has not died, whether or not it is busy.
   Result<std::shared_ptr<Vm>> owned(const std::string& vm) const REQUIRES(host_lock);

@@ -39,8 +39,7 @@ std::optional<protocol::Guests> find_dead(Host& host, const wire::Hello& hello) 
   for (const auto& [name, vm] : host.hypervisor.vms()) here.insert(name);
   locked.unlock();
 
-  const std::shared_ptr<HostRegistry> arbiter = host.arbiter_of(hello.migration());
-  const Result<MigrationEntry> entry = arbiter->migration(hello.migration());
+  const Result<MigrationEntry> entry = host.registry.migration(hello.migration());
   if (absl::IsUnavailable(entry.status())) return std::nullopt;
   if (!entry.ok() || entry->record.status().source() != hello.source() ||
       entry->record.status().destination() != host.name())
@@ -48,7 +47,7 @@ std::optional<protocol::Guests> find_dead(Host& host, const wire::Hello& hello) 
   const Account& account = entry->account;
   if (!account.state || !is_final(*account.state)) return std::nullopt;
   const std::vector<records::Vm> group(entry->record.vms().begin(), entry->record.vms().end());
-  const Result<std::vector<records::Vm>> records = arbiter->locate(group);
+  const Result<std::vector<records::Vm>> records = host.registry.locate(group);
   if (!records.ok()) return std::nullopt;
 
   protocol::Guests dead;
@@ -119,7 +118,7 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
     if (!ending && hello.attempt() > 0) destination_->send().mutable_resumed();
   }
   driver_.start([this]() REQUIRES(host_lock) {
-    destination_->note_registry(host_.registry_away && !is_local(id_));
+    destination_->note_registry(host_.registry_away);
     if (!destination_->group().empty()) destination_->give_up_unless(check_no_deadline(host_));
     publish();
   });
@@ -150,11 +149,10 @@ Destination::Ticket Inbound::fetch_ticket() {
   Destination::Ticket ticket{id_, source_, host_.name()};
   // A refusal must reach the source before it takes this host's silence for a broken link.
   const Instant deadline = host_.lock.now() + kSilenceLimit - 1s;
-  const BackgroundCall<Status> checking(host_.platform, [&host = host_, id = id_] {
-    return is_local(id) ? host.check_not_draining() : host.check_open();
-  });
+  const BackgroundCall<Status> checking(host_.platform,
+                                        [&host = host_] { return host.check_open(); });
   const BackgroundCall<Result<MigrationEntry>> reading(
-      host_.platform, [arbiter = arbiter_, id = id_] { return arbiter->migration(id); });
+      host_.platform, [&host = host_, id = id_] { return host.registry.migration(id); });
   const Status late =
       error(Code::kUnavailable, "host {} cannot reach etcd; check the network between them",
             host_.name());
@@ -247,7 +245,7 @@ std::optional<protocol::Abort> Inbound::last_word() const {
 
 std::optional<MigrationEntry> Inbound::read(const std::string& id) const {
   Result<MigrationEntry> entry;
-  driver_.insist([&] { return (entry = arbiter_->migration(id)).status(); }).IgnoreError();
+  driver_.insist([&] { return (entry = host_.registry.migration(id)).status(); }).IgnoreError();
   if (entry.ok()) return *entry;
   const Locked locked(host_.lock);
   quarantine_unsettled(host_, id);
@@ -290,7 +288,7 @@ void Inbound::record_kept() {
     kept.push_back(vm->name());
   }
   locked.unlock();
-  if (kept != kept_on_record_ && arbiter_->record_kept(id_, kept).ok())
+  if (kept != kept_on_record_ && host_.registry.record_kept(id_, kept).ok())
     kept_on_record_ = std::move(kept);
 }
 
@@ -325,7 +323,7 @@ void Inbound::close(const std::string& id, const std::string& reason) {
   } else if (!entry->open || (!entry->account.at_risk.empty() && !keeps())) {
     return;
   }
-  driver_.insist([&] { return arbiter_->close_migration(last, /*overwrite=*/false); })
+  driver_.insist([&] { return host_.registry.close_migration(last, /*overwrite=*/false); })
       .IgnoreError();
 }
 

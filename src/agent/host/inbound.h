@@ -61,7 +61,6 @@ class Inbound {
 
   Host& host_;
   const std::string id_;
-  const std::shared_ptr<HostRegistry> arbiter_ = host_.arbiter_of(id_);
   const std::string source_;
   const bool recovering_ = false;
   std::optional<records::Migration> record_;

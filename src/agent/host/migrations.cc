@@ -50,8 +50,7 @@ bool is_round(const api::Migration& status) { return !status.round_of().empty();
 }  // namespace
 
 Result<api::Migration> Migrations::start(const api::StartMigrationRequest& request,
-                                         const std::string& operator_name,
-                                         const std::optional<Route>& local) {
+                                         const std::string& operator_name) {
   RETURN_IF_ERROR(check_options(request.options()));
   const Provisos provisos(request.provisos().begin(), request.provisos().end());
   if (provisos.size() > kMostProvisos)
@@ -60,15 +59,12 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
     return invalid("the VMs are on {} already; choose another host", host_.name());
   HostEntry destination;
   const Instant asked_at = host_.lock.now();
-  if (local) {
-    destination = local->destination;
-  } else if (!request.destination().empty()) {
+  if (!request.destination().empty()) {
     ASSIGN_OR_RETURN(destination, host_.registry.host(request.destination()));
   }
   const Countdown::Setting setting{request.options().dry_run() ? dry_convoy_ : convoy_,
                                    host_.lock.now() - asked_at};
   api::Migration status = describe_new(host_, request, operator_name);
-  if (local) status.set_id(local->id);
 
   Locked locked(host_.lock);
   if (request.options().prepare()) return preparations_.start(request, std::move(status));
@@ -153,12 +149,6 @@ Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request
                    name);
     }
     ASSIGN_OR_RETURN(group.emplace_back(), host_.idle(name));
-    // An agent that has yet to reach a member has not taken up what the last one left.
-    if (awaits_outcome(*group.back())) {
-      return error(Code::kFailedPrecondition,
-                   "VM {} waits for an earlier migration to be settled; leave it out with --except",
-                   name);
-    }
   }
   return group;
 }
@@ -167,9 +157,8 @@ Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry
   status.set_state(dry_run ? api::Migration::FITS : api::Migration::COMMITTED);
   status.set_reason("there was nothing to move");
   if (dry_run) return status;
-  const std::shared_ptr<HostRegistry> arbiter = host_.arbiter_of(status.id());
-  RETURN_IF_ERROR(arbiter->cordon(status.started_by()));
-  RETURN_IF_ERROR(arbiter->close_migration(status, /*overwrite=*/true));
+  RETURN_IF_ERROR(host_.registry.cordon(status.started_by()));
+  RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
   const Locked locked(host_.lock);
   preparations_.hear_of_end(status, /*had_copy=*/false);
   return status;
@@ -238,7 +227,7 @@ bool Migrations::attending(const std::string& id) const {
 
 std::vector<std::string> Migrations::attended() const {
   const MutexLock lock(mutex_);
-  std::vector<std::string> ids(awaited_.begin(), awaited_.end());
+  std::vector<std::string> ids;
   for (const auto& inbound : inbound_) ids.push_back(inbound->id());
   for (const auto& [id, outbound] : outbound_) {
     if (std::ranges::count(ended_, id) == 0) ids.push_back(id);
@@ -401,10 +390,9 @@ std::optional<Inbound::Ending> Migrations::ending_of(const wire::Hello& hello) c
   }
   if (hello.first_link()) return std::nullopt;
   const MutexLock lock(mutex_);
-  const bool unsettled =
-      awaited_.contains(hello.migration()) || std::ranges::any_of(inbound_, [&](const auto& each) {
-        return each->id() == hello.migration() && each->recovering();
-      });
+  const bool unsettled = std::ranges::any_of(inbound_, [&](const auto& each) {
+    return each->id() == hello.migration() && each->recovering();
+  });
   return {{fmt::format("{} has given the migration up, or its agent has restarted", host_.name()),
            std::nullopt, unsettled}};
 }

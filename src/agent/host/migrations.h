@@ -35,15 +35,8 @@ class Migrations {
   explicit Migrations(Host& host, Listener on_ending = {})
       : host_(host), on_ending_(std::move(on_ending)) {}
 
-  // Of a local move, which asks the registry nothing.
-  struct Route {
-    std::string id;
-    HostEntry destination;
-  };
-
   Result<api::Migration> start(const api::StartMigrationRequest& request,
-                               const std::string& operator_name,
-                               const std::optional<Route>& local = {});
+                               const std::string& operator_name);
   // One from this host that is under way, or that ended lately. The host's lock may be held.
   Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
   Result<std::shared_ptr<const StatusBoard>> board_of(const std::string& id) const;
@@ -61,9 +54,6 @@ class Migrations {
   // Takes up the migrations of the host's previous agent, and ends the VMs that it left half
   // made.
   Status recover();
-  // The same for its local moves, which that leaves alone: these, and any that a copy names. Each
-  // is taken up in the background, once its arbiter answers.
-  void recover_local(std::set<std::string> ids);
   // At an operator's word.
   Result<api::Migration> cancel(const std::string& id, const std::string& reason);
   // Returns once those from this host have ended, or after a few seconds.
@@ -80,10 +70,6 @@ class Migrations {
   void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
   void remember(const api::Migration& status) REQUIRES(mutex_);
   void take_up(std::vector<MigrationEntry> entries) REQUIRES(host_lock);
-  // Of the copies that are `its`, any that none of the entries settles goes into quarantine.
-  void settle_copies(const std::function<bool(const Vm&)>& its, std::vector<MigrationEntry> entries)
-      REQUIRES(host_lock);
-  void await_arbiter(const std::string& id);
   bool sending() const;
   // Changes the course of a prepared copy, if that is what the id names.
   std::optional<Result<api::Migration>> steer_prepared(
@@ -97,7 +83,6 @@ class Migrations {
   std::map<std::string, std::shared_ptr<Outbound>> outbound_ GUARDED_BY(mutex_);
   std::deque<std::string> ended_ GUARDED_BY(mutex_);  // Those of `outbound_` that are over.
   std::set<std::shared_ptr<Inbound>> inbound_ GUARDED_BY(mutex_);
-  std::set<std::string> awaited_ GUARDED_BY(mutex_);  // Local moves that are yet to be taken up.
   // Of the inbound migrations that ended lately, for sources that have yet to hear them.
   struct LastWord {
     std::string id;

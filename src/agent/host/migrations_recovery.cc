@@ -31,10 +31,6 @@ Result<std::vector<MigrationEntry>> read_all(HostRegistry& registry,
   return entries;
 }
 
-bool awaits_registry(const Vm& vm) {
-  return awaits_outcome(vm) && !is_local(vm.metadata().migration.str());
-}
-
 }  // namespace
 
 // Everything that can fail comes first, because a failure is followed by another attempt, and no
@@ -48,7 +44,7 @@ Status Migrations::recover() {
     const Locked locked(host_.lock);
     for (const auto& vm : host_.hypervisor.select([](const Vm&) { return true; })) {
       const Standing standing = vm->metadata().standing;
-      if (awaits_registry(*vm)) ids.insert(vm->metadata().migration.str());
+      if (awaits_outcome(*vm)) ids.insert(vm->metadata().migration.str());
       if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
     }
   }
@@ -56,73 +52,16 @@ Status Migrations::recover() {
   ASSIGN_OR_RETURN(std::vector<MigrationEntry> unsettled, read_all(host_.registry, ids));
 
   const Locked locked(host_.lock);
-  settle_copies(awaits_registry, std::move(unsettled));
-  for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.idle(); })) {
-    if (vm->metadata().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
-  }
-  return ok();
-}
-
-void Migrations::settle_copies(const std::function<bool(const Vm&)>& its,
-                               std::vector<MigrationEntry> entries) {
-  for (const auto& vm : host_.hypervisor.select(its)) {
+  for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
     vm->note_leave();  // What this agent asks of etcd may settle it otherwise.
     if (vm->is<copy_state::Quarantined>()) keep_in_quarantine(*vm);
   }
-  take_up(std::move(entries));
-  for (const auto& vm : host_.hypervisor.select(its)) {
-    if (vm->idle()) keep_in_quarantine(*vm);
+  take_up(std::move(unsettled));
+  for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.idle(); })) {
+    if (vm->metadata().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
+    if (awaits_outcome(*vm)) keep_in_quarantine(*vm);
   }
-}
-
-void Migrations::recover_local(std::set<std::string> ids) {
-  const Locked locked(host_.lock);
-  for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
-    if (awaits_registry(*vm)) continue;
-    ids.insert(migration_of(vm->metadata().migration.str()));
-    if (vm->is<copy_state::Quarantined>()) keep_in_quarantine(*vm);
-    if (vm->idle() && !is_lent_without_leave(*vm)) vm->activity = Activity::kMigrating;
-  }
-  const MutexLock lock(mutex_);
-  awaited_ = ids;
-  for (const std::string& id : ids) {
-    host_.platform.spawn("arbiter", [this, id] {
-      await_arbiter(id);
-      const MutexLock ending(mutex_);
-      awaited_.erase(id);
-    });
-  }
-}
-
-// Guests without leave come home first, so that they never wait for the destination.
-void Migrations::await_arbiter(const std::string& id) {
-  const std::shared_ptr<HostRegistry> arbiter = host_.arbiter_of(id);
-  const auto its = [&](const Vm& vm) {
-    return awaits_outcome(vm) && migration_of(vm.metadata().migration.str()) == id;
-  };
-  const auto comes_home = [&](const Vm& vm) { return its(vm) && is_lent_without_leave(vm); };
-  for (;; host_.platform.sleep(200ms)) {
-    Locked locked(host_.lock);
-    if (!host_.hypervisor.select(comes_home).empty()) continue;
-    std::set<std::string> ids;
-    for (const auto& vm : host_.hypervisor.select(its)) ids.insert(vm->metadata().migration.str());
-    locked.unlock();
-    const Result<std::vector<std::string>> open = arbiter->open_ids();
-    if (!open.ok()) continue;
-    ids.insert(open->begin(), open->end());
-    Result<std::vector<MigrationEntry>> entries = read_all(*arbiter, ids);
-    if (!entries.ok()) continue;
-    // The arbiter may be another host, whose word counts only for this move.
-    std::erase_if(*entries, [&](const MigrationEntry& entry) {
-      const api::Migration& status = entry.record.status();
-      return migration_of(status.id()) != id || status.prepares();
-    });
-    locked.lock();
-    for (const auto& vm : host_.hypervisor.select(its)) {
-      if (vm->activity == Activity::kMigrating) vm->activity = Activity::kNone;
-    }
-    return settle_copies(its, *std::move(entries));
-  }
+  return ok();
 }
 
 // A source takes up each round on its own, since guests that have no leave must not wait for it.

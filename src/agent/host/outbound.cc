@@ -7,7 +7,6 @@
 #include "agent/host/fault_points.h"
 #include "agent/host/quarantine.h"
 #include "migration/custody.h"
-#include "registry/arbiter.h"
 
 namespace caravan {
 namespace {
@@ -87,9 +86,7 @@ Status Outbound::open(const HostEntry& destination, const Provisos& provisos) {
   const std::string& name = destination.record.name();
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
-  // A local move meets the cordon and the rules here.
-  if (options_.dry_run() && !is_local(id_)) return ok();
-  return arbiter_->open_migration(record_, provisos);
+  return options_.dry_run() ? ok() : host_.registry.open_migration(record_, provisos);
 }
 
 // A link that is cut off is kept until there is a new one.
@@ -109,7 +106,7 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   hello.set_first_link(attempts_ > 0 && !had_link_);
   hello.set_attempt(attempts_++);
   hello.set_resume_within_ms(resume_within(options_) / 1ms);
-  hello.set_source_incarnation(is_local(id_) ? Arbiter::kFirstIncarnation : host_.self.number);
+  hello.set_source_incarnation(host_.self.number);
   hello.set_migration(id_);
   hello.set_source(host_.name());
   hello.set_compress(!options_.no_compression());
@@ -149,12 +146,12 @@ void Outbound::settle() {
   const auto close = [&]() -> Status {
     RETURN_IF_ERROR(close_rounds(driver_.rounds_opened()));
     if (status().state() == api::Migration::ABORTED) {
-      const Result<MigrationEntry> entry = arbiter_->migration(id_);
+      const Result<MigrationEntry> entry = host_.registry.migration(id_);
       if (absl::IsUnavailable(entry.status())) return entry.status();
       if (entry.ok() && !entry->account.at_risk.empty() && entry->account.keeper != host_.name())
         return ok();
     }
-    return arbiter_->close_migration(status(), /*overwrite=*/true);
+    return host_.registry.close_migration(status(), /*overwrite=*/true);
   };
   driver_.insist(close).IgnoreError();
 }
@@ -167,7 +164,7 @@ bool Outbound::follow_settlement() {
     Departures departures;
     if (!settlement_->holds_copies()) {
       host_.lock.unlocked([&] {
-        entry = arbiter_->migration(id_);
+        entry = host_.registry.migration(id_);
         if (!entry.ok() || !entry->open) return;
         const Result<Departures> found = find_departures(host_, *entry, cancelled_);
         if (found.ok()) departures = *found;
@@ -198,7 +195,7 @@ void Outbound::record_ending() {
   if (!is_final(now) || now.quarantined_vms().empty() ||
       now.quarantined_vms_size() == quarantined_on_record_)
     return;
-  if (arbiter_->record_ending(now).ok()) quarantined_on_record_ = now.quarantined_vms_size();
+  if (host_.registry.record_ending(now).ok()) quarantined_on_record_ = now.quarantined_vms_size();
 }
 
 void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Departures& departures) {
@@ -212,7 +209,7 @@ void Outbound::check_refusal() {
   Locked locked(host_.lock);
   if (refusal_ || source_->phase() != api::Migration::REFUSED) return;
   locked.unlock();
-  const Result<MigrationEntry> entry = arbiter_->migration(id_);
+  const Result<MigrationEntry> entry = host_.registry.migration(id_);
   locked.lock();
   refusal_ = entry.ok() && entry->outcome ? api::Migration::ABORTED : api::Migration::REFUSED;
 }
@@ -222,7 +219,7 @@ void Outbound::attend() {
   Locked locked(host_.lock);
   if (!cordon_settled_ && source_->admitted()) {
     locked.unlock();
-    const Status cordoned = arbiter_->cordon(record_.status().started_by());
+    const Status cordoned = host_.registry.cordon(record_.status().started_by());
     locked.lock();
     cordon_failed_ = !cordoned.ok();
     cordon_settled_ = cordoned.ok() || source_->finished();
@@ -241,12 +238,12 @@ Status Outbound::close_rounds(uint32_t last) {
     status.set_id(round_id(id_, rounds_closed_ + 1));
     status.set_round_of(id_);
     // Its record may not have been written, or not yet. Closing it sees to it that it never is.
-    const Result<MigrationEntry> entry = arbiter_->migration(status.id());
+    const Result<MigrationEntry> entry = host_.registry.migration(status.id());
     if (!absl::IsNotFound(entry.status())) RETURN_IF_ERROR(entry.status());
     if (entry.ok()) status = entry->record.status();
     status.set_state(api::Migration::ABORTED);
     if (entry.ok()) entry->account.apply_to(status);
-    RETURN_IF_ERROR(arbiter_->close_migration(status, /*overwrite=*/true));
+    RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
   }
   return ok();
 }

@@ -62,7 +62,6 @@ class Outbound {
 
   Host& host_;
   const std::string id_;
-  const std::shared_ptr<HostRegistry> arbiter_ = host_.arbiter_of(id_);
   const api::MigrationOptions options_;
   const bool drain_ = false;
   const bool recovered_ = false;

@@ -46,24 +46,7 @@ calls::Inventory take_inventory(const Host& host) REQUIRES(host_lock) {
     if (vm->whole() || !vm->idle()) *inventory.add_copies() = copy_of(host, *vm);
   }
   inventory.mutable_ended()->Add(host.ended.begin(), host.ended.end());
-  if (host.arbiters == nullptr) return inventory;
-  for (const calls::Deed& deed : host.arbiters->deeds()) *inventory.add_deeds() = deed;
   return inventory;
-}
-
-// A deed has done its work once each of its VMs is settled here, and recorded as it is.
-void forget_spent_deeds(const Host& host, const calls::Inventory& sent,
-                        const calls::Synced& answer) {
-  if (sent.deeds().empty()) return;
-  std::set<std::string> open(answer.unrecorded().begin(), answer.unrecorded().end());
-  for (const Verdict& verdict : answer.verdicts()) open.insert(verdict.vm().name());
-  for (const Copy& copy : sent.copies()) {
-    if (copy.state() != Copy::RESIDENT) open.insert(copy.vm().name());
-  }
-  for (const calls::Deed& deed : sent.deeds()) {
-    if (std::ranges::none_of(deed.vms(), [&](auto& vm) { return open.contains(vm.name()); }))
-      host.arbiters->forget(deed);
-  }
 }
 
 // A verdict is on the copy as it was. One that is busy by now is left for the next. Says whether
@@ -156,19 +139,14 @@ void Reconciler::hear(const calls::Sync& sent, const calls::Synced& answer) {
   for (const Verdict& verdict : answer.verdicts()) changed |= carry_out(host_, verdict);
   if (changed) return loop_.hasten();
   for (const uint64_t uid : sent.inventory().ended()) host_.ended.erase(uid);
-  forget_spent_deeds(host_, sent.inventory(), answer);
   judged_ = taken_;
   concluded_ = inventories_;
-  take_note(sent.inventory(), answer);
+  take_note(answer);
 }
 
-void Reconciler::take_note(const calls::Inventory& sent, const calls::Synced& answer) {
-  std::set<std::string> moved;
-  for (const calls::Deed& deed : sent.deeds()) {
-    for (const records::Vm& vm : deed.vms()) moved.insert(vm.name());
-  }
+void Reconciler::take_note(const calls::Synced& answer) {
   for (const std::string& name : answer.unrecorded()) {
-    if (unrecorded_.contains(name) || moved.contains(name)) continue;
+    if (unrecorded_.contains(name)) continue;
     spdlog::warn(
         "VM {0} runs on, but etcd gives its name to another VM or copy, so no command can reach it "
         "until that is deleted or its host says that it lacks it; see `caravan vm show {0}`",

@@ -29,7 +29,7 @@ class Reconciler {
  private:
   void fill(calls::Sync& request);
   void hear(const calls::Sync& sent, const calls::Synced& answer);
-  void take_note(const calls::Inventory& sent, const calls::Synced& answer) REQUIRES(host_lock);
+  void take_note(const calls::Synced& answer) REQUIRES(host_lock);
 
   Host& host_;
   SyncLoop& loop_;

@@ -50,8 +50,7 @@ Result<Departures> find_departures(Host& host, const MigrationEntry& entry, bool
   const api::Migration& status = entry.record.status();
   const std::string& expected = account.state ? status.destination() : status.source();
   const std::vector<records::Vm> group(entry.record.vms().begin(), entry.record.vms().end());
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> records,
-                   host.arbiter_of(status.id())->locate(group));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> records, host.registry.locate(group));
   for (const records::Vm& before : entry.record.vms()) {
     const bool confirmed = among(account.confirmed, before.name());
     const bool open = account.state ? among(account.unconfirmed, before.name()) : !confirmed;

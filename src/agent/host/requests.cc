@@ -18,36 +18,37 @@ class Answerer {
       : host_(host), whole_(whole), terms_(terms) {}
 
   Result<Event> operator()(Probe) const {
-    return unless_refused(arbiter_->probe(whole_.status().id()), Reachable{});
+    return unless_refused(host_.registry.probe(whole_.status().id()), Reachable{});
   }
 
   // The whole group's record is there already.
   Result<Event> operator()(const Record& record) const {
-    return unless_refused(record.round.number == 0
-                              ? arbiter_->record_leave(whole_.status().id(), record.round.attempt)
-                              : arbiter_->open_migration(record_of(record.round)),
-                          Recorded{record.round.number});
+    return unless_refused(
+        record.round.number == 0
+            ? host_.registry.record_leave(whole_.status().id(), record.round.attempt)
+            : host_.registry.open_migration(record_of(record.round)),
+        Recorded{record.round.number});
   }
 
   // Rounds are found by counting, so even this one needs a record.
   Result<Event> operator()(const Abandon& abandon) const {
-    const Status recorded = arbiter_->open_migration(record_of(abandon.round));
+    const Status recorded = host_.registry.open_migration(record_of(abandon.round));
     if (!recorded.ok()) return unless_refused(recorded, Reachable{});
     return (*this)(Decide{abandon.round, Outcome::kAbort});
   }
 
   Result<Event> operator()(CheckPeer check) const {
-    const Result<MigrationEntry> found = arbiter_->migration(whole_.status().id());
+    const Result<MigrationEntry> found = host_.registry.migration(whole_.status().id());
     if (absl::IsNotFound(found.status()) && !terms_.dry_run && !whole_.vms().empty())
       return Forgotten{};
     ASSIGN_OR_RETURN(const MigrationEntry entry, found);
     if (!entry.open && !entry.record.status().reason().empty())
       return GiveUp{entry.record.status().reason()};
-    ASSIGN_OR_RETURN(const HostEntry host, arbiter_->host(peer_));
+    ASSIGN_OR_RETURN(const HostEntry host, host_.registry.host(peer_));
     if (host.record.incarnation() > terms_.peer_incarnation)
       return GiveUp{fmt::format("the agent on {} restarted", peer_)};
     if (entry.outcome == Outcome::kAbort) return GiveUp{fmt::format("{} has aborted", peer_)};
-    ASSIGN_OR_RETURN(const bool alive, arbiter_->is_alive(peer_));
+    ASSIGN_OR_RETURN(const bool alive, host_.registry.is_alive(peer_));
     if (check.reset && !alive)
       return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer_),
                     check.verdict};
@@ -58,14 +59,13 @@ class Answerer {
     const bool committing = decide.proposal == Outcome::kCommit;
     if (committing && host_.name() == terms_.source) {
       ASSIGN_OR_RETURN(const Outcome outcome,
-                       arbiter_->concede(id_of(decide.round), decide.round.attempt));
+                       host_.registry.concede(id_of(decide.round), decide.round.attempt));
       return Decided{decide.round.number, outcome};
     }
     if (committing) fault_point("proposing");
     const Instant asked_at = host_.lock.now();
     ASSIGN_OR_RETURN(const std::optional<Outcome> outcome, propose(decide));
-    spdlog::info("migration={} {} says {} after {:.1f} ms", id_of(decide.round),
-                 is_local(whole_.status().id()) ? "its arbiter" : "etcd",
+    spdlog::info("migration={} etcd says {} after {:.1f} ms", id_of(decide.round),
                  !outcome                      ? "retracted"
                  : outcome == Outcome::kCommit ? "commit"
                                                : "abort",
@@ -78,7 +78,7 @@ class Answerer {
   Result<Event> operator()(const List& list) const {
     if (host_.name() == terms_.destination) fault_point("confirming");
     ASSIGN_OR_RETURN(const Decision decision,
-                     arbiter_->list_arrivals(id_of(list.round), names_of(list.arrivals)));
+                     host_.registry.list_arrivals(id_of(list.round), names_of(list.arrivals)));
     if (host_.name() == terms_.destination) fault_point("confirmed");
     return news_of(list.round, decision);
   }
@@ -86,26 +86,26 @@ class Answerer {
   Result<Event> operator()(const Withdraw& withdraw) const {
     ASSIGN_OR_RETURN(
         const Decision decision,
-        arbiter_->withdraw_arrivals(id_of(withdraw.round), names_of(withdraw.round.guests)));
+        host_.registry.withdraw_arrivals(id_of(withdraw.round), names_of(withdraw.round.guests)));
     return news_of(withdraw.round, decision);
   }
 
   Result<Event> operator()(const Seal& seal) const {
-    ASSIGN_OR_RETURN(const Decision decision, arbiter_->seal_arrivals(id_of(seal.round)));
+    ASSIGN_OR_RETURN(const Decision decision, host_.registry.seal_arrivals(id_of(seal.round)));
     Event news = news_of(seal.round, decision);
     if (auto* const listed = std::get_if<Listed>(&news)) listed->sealed = true;
     return news;
   }
 
   Result<Event> operator()(const protocol::Read& read) const {
-    ASSIGN_OR_RETURN(const Decision decision, arbiter_->decision(id_of(read.round)));
+    ASSIGN_OR_RETURN(const Decision decision, host_.registry.decision(id_of(read.round)));
     return news_of(read.round, decision);
   }
 
   Result<Event> operator()(const TakeBack& take) const {
-    ASSIGN_OR_RETURN(
-        const std::vector<records::Vm> returned,
-        arbiter_->take_back(id_of(take.round), names_of(take.guests), names_of(take.reclaimed)));
+    ASSIGN_OR_RETURN(const std::vector<records::Vm> returned,
+                     host_.registry.take_back(id_of(take.round), names_of(take.guests),
+                                              names_of(take.reclaimed)));
     TakenBack back{take.round.number, take.guests};
     for (const GuestIndex guest : take.guests) {
       const auto vm = std::ranges::find(returned, terms_.name(guest), &records::Vm::name);
@@ -115,8 +115,8 @@ class Answerer {
   }
 
   Result<Event> operator()(const Vouch& vouch) const {
-    RETURN_IF_ERROR(arbiter_->give_word(id_of(vouch.round), names_of(vouch.word.alive),
-                                        names_of(vouch.word.refused)));
+    RETURN_IF_ERROR(host_.registry.give_word(id_of(vouch.round), names_of(vouch.word.alive),
+                                             names_of(vouch.word.refused)));
     return Vouched{vouch.round.number};
   }
 
@@ -148,9 +148,10 @@ class Answerer {
   // There is no outcome if the leave has been retracted.
   Result<std::optional<Outcome>> propose(const Decide& decide) const {
     const Round& round = decide.round;
-    if (decide.retry) return arbiter_->settle_attempt(id_of(round), decide.proposal, round.attempt);
+    if (decide.retry)
+      return host_.registry.settle_attempt(id_of(round), decide.proposal, round.attempt);
     ASSIGN_OR_RETURN(const Outcome outcome,
-                     arbiter_->settle_doubt(id_of(round), decide.proposal, round.attempt));
+                     host_.registry.settle_doubt(id_of(round), decide.proposal, round.attempt));
     return outcome;
   }
 
@@ -185,7 +186,6 @@ class Answerer {
   Host& host_;
   const records::Migration& whole_;
   const Terms& terms_;
-  const std::shared_ptr<HostRegistry> arbiter_ = host_.arbiter_of(whole_.status().id());
   const std::string& peer_ = host_.name() == terms_.source ? terms_.destination : terms_.source;
 };
 

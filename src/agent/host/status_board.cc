@@ -1,10 +1,7 @@
 #include "agent/host/status_board.h"
 
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
-#include "base/ids.h"
 #include "base/json/json.h"
 
 namespace caravan {
@@ -18,15 +15,6 @@ api::Migration StatusBoard::next_status(const api::Migration& seen) const {
 }
 
 void StatusBoard::post(api::Migration status) {
-  // The protocol does not know who its arbiter is, and calls it etcd.
-  if (is_local(status.id())) {
-    std::vector<std::string> words = absl::StrSplit(status.reason(), ' ');
-    for (std::string& word : words) {
-      if (word == "etcd" || word == "etcd,")
-        word.replace(0, 4, "the arbiter on " + status.destination());
-    }
-    status.set_reason(absl::StrJoin(words, " "));
-  }
   const MutexLock lock(mutex_);
   if (status.state() != status_.state())
     spdlog::info("migration={} state={} {}", status.id(), enum_name(status.state()),

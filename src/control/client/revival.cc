@@ -92,12 +92,6 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
   request.set_recorded_epoch(record ? record->epoch() : 0);
   request.set_known_epoch(displaced_up_to(marks, copy));
   ASSIGN_OR_RETURN(const NamesByHost others, possible_holders(client, copy, record));
-  if (!force && others.empty() && is_local(chosen.copy().migration())) {
-    return error(Code::kFailedPrecondition,
-                 "this copy is from a local drain, whose other host may be running {}: use --force "
-                 "if it cannot be",
-                 name);
-  }
   const auto find_copy = [&](const AgentClient& other, const AgentClient::Names&) {
     return other.find_copy(name);
   };

@@ -43,7 +43,5 @@ Status check_name(std::string_view kind, std::string_view name);
 
 // Such as "m-1f3a9c0b77d2".
 inline std::string migration_id(uint64_t seed) { return fmt::format("m-{:012x}", seed >> 16); }
-inline std::string save_id(uint64_t seed) { return fmt::format("save-{:012x}", seed >> 16); }
-inline bool is_save(std::string_view id) { return id.starts_with("save-"); }
 
 }  // namespace caravan

@@ -17,10 +17,6 @@ Result<Endpoint> parse_migration_address(const std::string& text) {
   return invalid("it needs an address that other hosts can reach, not {}", address->ip());
 }
 
-Result<Duration> parse_time_or_zero(const std::string& text) {
-  return text == "0" ? Duration::zero() : parse_duration(text);
-}
-
 Result<Report> serve(AgentOptions options, const Program& program) {
   ASSIGN_OR_RETURN(const Settings settings, program.settings());
   options.etcd_urls = settings.etcd_urls;
@@ -64,11 +60,6 @@ void add_agent_command(Program& program) {
   command.add_option("--state-dir", options.state_dir, "A folder of its own")
       ->type_name("DIR")
       ->required();
-  command
-      .add_option("--save-dir", options.save_dir, "Where VMs are saved (default: the state folder)")
-      ->type_name("DIR");
-  add_parsed(command, "--shutdown-moves", "TIME", options.shutdown_moves, parse_time_or_zero,
-             "How long a shutdown may move VMs before it saves the rest (default: 15m)");
   add_labels(command, "--label", options.labels, "Hosts with the same `site` are neighbours");
   add_parsed(command, "--history", "TIME", options.history, parse_duration,
              "How long to keep the records of migrations (default: 168h)");

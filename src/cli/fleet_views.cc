@@ -176,9 +176,7 @@ std::string format_details(const api::RollForecast& forecast) {
     for (int i = 0; i < std::min(wave.moves_size(), kMovesShown); ++i) {
       const api::RollForecast::Move& move = wave.moves(i);
       moves.push_back((move.refill() || !move.vms().empty() ? "part of " : "") + move.host() +
-                      (move.to_disk()               ? " to its disk"
-                       : move.destination().empty() ? " (empty)"
-                                                    : " to " + move.destination()));
+                      (move.destination().empty() ? " (empty)" : " to " + move.destination()));
     }
     if (wave.moves_size() > kMovesShown) moves.emplace_back("...");
     waves.push_back({std::to_string(waves.size()),

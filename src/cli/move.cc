@@ -9,7 +9,6 @@
 #include "cli/follow.h"
 #include "cli/migration_fit.h"
 #include "cli/migration_views.h"
-#include "cli/to_disk.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
 #include "control/client/release.h"
@@ -216,7 +215,6 @@ Result<Remains> look_under_cordon(const Client& caller, const std::string& host,
 }  // namespace
 
 Result<Report> drain(const Client& caller, const MoveFlags& flags) {
-  if (flags.to_disk) return drain_to_disk(caller, flags);
   if (flags.options.prepare()) {
     ASSIGN_OR_RETURN(Report report, move(caller, flags, /*drain=*/true));
     (*report.json)["source_empty"] = false;

@@ -19,7 +19,6 @@ struct MoveFlags {
   bool detach = false;
   bool split = false;
   bool ignore_rules = false;
-  bool to_disk = false;
 
   // For one of several moves at once.
   bool shows_progress = true;

@@ -60,18 +60,13 @@ void add_drain(Program& program) {
       ->delimiter(',')
       ->allow_extra_args(false);
   add_move_flags(command, flags);
-  // This empties a host that has no neighbour, at its disk's speed. It is off because the VMs stop,
-  // and a spot host's disk dies with it. Turn it on if the host will be back. See journal/saves.md.
-  command.add_flag("--to-disk", flags.to_disk,
-                   "Save the VMs on the host; with --to or --deadline, those that cannot move");
   add_deadline_flag(
       command, flags.options,
       "The host is taken away after this long: save its VMs in waves, by their label priority");
   CLI::Option* const prepare = add_prepare_flag(
       command, [&] { flags.options.set_prepare(true); },
       "Move nothing, but keep a copy on a neighbour in step, so that a later drain takes seconds");
-  for (const char* of_the_drain :
-       {"--dry-run", "--split", "--deadline", "--to-disk", "--no-sharing"}) {
+  for (const char* of_the_drain : {"--dry-run", "--split", "--deadline", "--no-sharing"}) {
     if (CLI::Option* const other = command.get_option_no_throw(of_the_drain))
       prepare->excludes(other);
   }

@@ -91,11 +91,6 @@ void RollFlags::add_to(CLI::App& command) {
       "--window", "WHEN", parse_window,
       [](Options& options, auto& text) { options.set_window(text); },
       "Begin hosts only then, such as 'Mon-Fri 22:00-06:00 Europe/Oslo' (default: always)");
-  // This lets a roll service a lone or full site; the gain was not measured. It is off because
-  // those VMs stand still meanwhile. Turn it on if they may. See journal/saves.md.
-  command.add_flag_function(
-      "--to-disk", [this](int64_t given) { options_.set_to_disk(given > 0); },
-      "Save the VMs of a host that has nowhere to move them, and resume them afterwards");
   add_prepare_flag(
       command, [this] { options_.set_prepare(true); },
       "Copy the next hosts ahead to their spares, also before the window opens");

@@ -108,7 +108,6 @@ std::string format_details(const api::Host& host) {
   if (const int64_t expiry = host.certificate_expires_unix_ms(); expiry > 0)
     rows.push_back({"certificate expires", format_utc(expiry)});
   for (const std::string& text : host.certificate_warnings()) rows.push_back({"warning", text});
-  for (const std::string& text : host.save_warnings()) rows.push_back({"warning", text});
   for (const std::string& vm : host.vms_set_aside()) rows.push_back({"quarantined", vm});
   return format_table(rows);
 }

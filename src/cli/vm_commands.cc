@@ -170,15 +170,8 @@ Result<Report> pause(const Client& client, const Names& names) {
   return report_list(pause_vms(client, names));
 }
 
-void add_resume(Program& program, CLI::App& group) {
-  CLI::App& command = add_command(group, "resume", "Let paused or saved VMs go on",
-                                  "caravan vm resume web-0 web-1");
-  ResumeFlags& flags = program.on<ResumeFlags>(command, resume);
-  add_name(command, "vm", "VM", flags.names, "")->required();
-  // This brings a site back that has lost its uplink; the gain was not measured. It is off because
-  // a VM may then run twice, or go back in time. Turn it on if you know that the VMs have not run
-  // since they were saved. See journal/saves.md.
-  command.add_flag("--force", flags.force, "Resume a save that the registry has not cleared");
+Result<Report> resume(const Client& client, const Names& names) {
+  return report_list(resume_vms(client, names));
 }
 
 Result<Report> remove(const Client& client, const DeleteFlags& flags) {
@@ -361,7 +354,7 @@ void add_vm_commands(Program& program) {
   };
   add("show", show, "Show one VM", "web-0");
   add("pause", pause, "Stop VMs where they are", "web-0 web-1");
-  add_resume(program, group);
+  add("resume", resume, "Let paused VMs go on", "web-0 web-1");
   add("dump", download<&AgentClient::dump_vm>, "Write a VM's memory, raw, to standard output",
       "web-0 | sha256sum");
   add("pagemap", download<&AgentClient::get_page_map>,

@@ -114,7 +114,6 @@ void Hypervisor::guest_exited(Vm& vm) {
 
 void Hypervisor::relaunch_if_due(const std::shared_ptr<Vm>& vm) {
   constexpr uint32_t kQuickRelaunches = 5;
-  if (vm->saved) return;  // Even in quarantine, its memory is in its file.
   if (vm->alive() || !vm->outlives_process() || environment_.now() < vm->relaunch_at) return;
   if (++vm->relaunches >= kQuickRelaunches) vm->relaunch_at = environment_.now() + 1s;
   // It may come home meanwhile, and is still whole if the new process dies before it is let go.

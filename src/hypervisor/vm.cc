@@ -129,10 +129,6 @@ std::string Vm::describe_activity() const {
              "or has the VM (see `caravan vm revive`)";
     case Activity::kStarting:
       return "being started";
-    case Activity::kSaving:
-      return "being saved";
-    case Activity::kResuming:
-      return "being resumed";
     case Activity::kReviving:
       return "being revived";
     case Activity::kNone:

@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "base/meters.h"
@@ -36,22 +35,6 @@ enum class Activity {
   kQuarantined,
   kReviving,
   kStarting,
-  kSaving,
-  kResuming,
-};
-
-// Of a VM whose memory is in a file (agent/host/saves.h).
-struct Saved {
-  enum class Condition {
-    kSound,
-    kSpent,
-    kDamaged
-  };  // The VM may have run since one that is spent.
-
-  Condition condition = Condition::kSound;
-  std::string note;  // Why it has not resumed.
-  Endpoint address;  // Its next process listens there, if it can.
-  uint64_t steps = 0;
 };
 
 // This host's copy of a VM: a guest of any kind, and the host's rules for when that may run.
@@ -83,10 +66,6 @@ class Vm {
   Provenance& provenance() const { return instance_->provenance(); }
   Execution& execution() const { return execution_; }
   GuestMemory& memory() const { return *memory_; }
-  // A save leaves the disk where it is, so `memory` lacks its pages meanwhile.
-  void show_disk(bool shown) {
-    memory_ = shown ? &instance_->memory_and_disk() : &instance_->memory();
-  }
   FrameAccount& frames() const { return instance_->frames(); }
   Output& output() const { return output_; }
   Lending* lending() const { return instance_->lending(); }
@@ -125,7 +104,7 @@ class Vm {
   // another.
   bool outlives_process() const { return (is_away() || awaits_process) && !mortal(); }
   bool mortal() const { return !execution_.memory_outlives_process(); }
-  bool whole() const { return alive() || outlives_process() || powered_off() || saved; }
+  bool whole() const { return alive() || outlives_process() || powered_off(); }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
   // It cannot touch memory, though if it was killed, it may have left a page half written.
@@ -151,9 +130,6 @@ class Vm {
   bool idle() const { return activity == Activity::kNone; }
   // For an operator, to follow "the VM is".
   std::string describe_activity() const;
-
-  // Until it resumes, such a guest has no process and no memory.
-  std::optional<Saved> saved;
 
   // The guest that stands for the VM here since this one was powered off.
   std::shared_ptr<const Vm> successor;

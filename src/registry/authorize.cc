@@ -73,7 +73,6 @@ class Rules {
       case Request::kOwnTemplates:
       case Request::kOwnVms:
       case Request::kTombstones:
-      case Request::kFindRefuges:
       case Request::kOpenIds:
       case Request::kExpireMigrations:
         return ok();
@@ -121,8 +120,6 @@ class Rules {
         return check_own(request.tombstone_vms().vms());
       case Request::kTombstoneUnlessMoved:
         return check_own(request.tombstone_unless_moved().vms());
-      case Request::kSpendSaves:
-        return check_own(request.spend_saves().vms());
       case Request::kCheckNamesFree:
         return check_named(request.check_names_free());
       case Request::kLocate:

@@ -8,7 +8,6 @@
 #include "registry/events.h"
 #include "registry/guarded_store.h"
 #include "registry/keys.h"
-#include "registry/saves.h"
 #include "registry/stamps.h"
 #include "registry/sync.h"
 
@@ -95,10 +94,6 @@ class Call {
         return give(registry_.locate(vector_of(request.locate().vms())));
       case Request::kTombstones:
         return give(registry_.tombstoned_on(host));
-      case Request::kSpendSaves:
-        return give(spend_saves(store_, self_, vector_of(request.spend_saves().vms())));
-      case Request::kFindRefuges:
-        return give(find_refuges(store_, host));
       case Request::kReviveVm: {
         const calls::Revival& revival = request.revive_vm();
         return registry_.revive_vm(self_, revival.vm(), Epoch{revival.recorded_epoch()},
@@ -184,7 +179,6 @@ class Call {
   void add(const Incarnation& self) { answer_.set_number(self.number); }
   void add(const std::string& name) { answer_.add_names(name); }
   void add(const records::Vm& vm) { *answer_.add_vms() = vm; }
-  void add(const calls::Refuge& refuge) { *answer_.add_refuges() = refuge; }
   void add(const records::Ports& ports) { *answer_.mutable_ports() = ports; }
   void add(const records::Template& record) { *answer_.add_templates() = record; }
   void add(const TemplateVerdict& verdict) {

@@ -217,15 +217,6 @@ Status HostRegistry::revive_vm(const records::Vm& vm, Epoch seen, const std::str
   return call(fill).status();
 }
 
-Result<std::vector<records::Vm>> HostRegistry::spend_saves(Vms vms) {
-  return vms_in(call([&](Request& r) { set_vms(r.mutable_spend_saves(), vms); }));
-}
-
-Result<std::vector<calls::Refuge>> HostRegistry::find_refuges() {
-  ASSIGN_OR_RETURN(const Answer answer, call(&Request::mutable_find_refuges));
-  return std::vector(answer.refuges().begin(), answer.refuges().end());
-}
-
 Status HostRegistry::open_migration(const records::Migration& record, const Provisos& provisos) {
   const auto fill = [&](Request& r) {
     *r.mutable_open_migration()->mutable_record() = record;

@@ -73,9 +73,6 @@ class HostRegistry {
   Result<std::vector<records::Vm>> tombstones();
   // PERMISSION_DENIED without an operator's permit.
   Status revive_vm(const records::Vm& vm, Epoch seen, const std::string& round);
-  // These two are in saves.h.
-  Result<std::vector<records::Vm>> spend_saves(Vms vms);  // Of up to kMaxGroup.
-  Result<std::vector<calls::Refuge>> find_refuges();
 
   // Migrations and rounds that have this host at one end. A step fails with DATA_LOSS if etcd has
   // no record of it: a commit may have been lost with that.

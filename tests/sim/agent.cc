@@ -116,14 +116,12 @@ void Agent::live() {
   host_.emplace(Host{*this, *this, *hypervisor_, registry_, *self});
   templates_.emplace(*host_, machine_.disk);
   migrations_.emplace(*host_);
-  saves_.emplace(SaveSite{*host_, machine_.save_disk}, *migrations_).recover();
   SyncLoop loop(*host_);
   TemplateReports template_reports(*host_, *templates_, loop);
   Reconciler reconciler(*host_, loop);
   insist([&] { return migrations_->recover(); });
   insist([&] { return reconciler.reconcile(); });
   insist([&] { return template_reports.restore(); });
-  saves_->note_registered();
   spawn("templates", [this] {
     while (true) sleep(templates_->repair_files());
   });

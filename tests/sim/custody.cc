@@ -98,10 +98,8 @@ void Custody::follow(Holding& holding) {
 
   const Life& life = world_.oracle.lives().at(holding.copy->name());
   // It need not be the latest: a host that has stood still may only now be taking an old leave.
-  const std::string migration = holding.copy->metadata().migration.str();
-  if (is_save(migration)) return;
-  if (standing != Standing::kResident && !migration.empty())
-    holding.move = &world_.oracle.move(migration);
+  if (standing != Standing::kResident)
+    holding.move = &world_.oracle.move(holding.copy->metadata().migration.str());
   if (holding.move == nullptr) return;
   Move::Member& member = holding.move->member(life.spec.name);
   member.leave_accepted |= standing == Standing::kInDoubt;
@@ -142,10 +140,6 @@ void Custody::check_end(const Holding& holding) {
   const auto object = [&](std::string_view why) {
     world_.chronicle.violation("P3: {} ends its copy of {}, {}", host.name(), life.spec.name, why);
   };
-  if (const std::string id = holding.copy->metadata().migration.str(); is_save(id)) {
-    if (!host.save_disk.is_durable(SavedGroup::file_of(id))) object("before its save is durable");
-    return;
-  }
   if (holding.move == nullptr) return object("which lives there");
   const Move& move = *holding.move;
   if (holding.copy->metadata().quarantined) world_.chronicle.reach("a word ended a quarantine");

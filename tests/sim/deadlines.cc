@@ -288,14 +288,6 @@ void Deadlines::watch_host(Machine& machine) {
   };
   if (std::ranges::any_of(world_.network.circuits(), in_use)) return;
   if (!world_.etcd.reliable_for(machine.name())) {
-    const auto resumes = [](const Vm& vm) { return vm.activity == Activity::kResuming; };
-    const auto arrives = [&](const Vm& vm) {
-      return vm.metadata().standing == Standing::kArriving && !resumes(vm);
-    };
-    // A save that awaits etcd excuses frames, but no migration's guests.
-    if (Hypervisor& host = machine.agent().hypervisor();
-        !host.select(resumes).empty() && host.select(arrives).empty())
-      return;
     if (count(machine, Standing::kInDoubt) > 0) {
       return world_.chronicle.reach("a destination in doubt had to wait for etcd");
     }

@@ -8,7 +8,6 @@
 #include "sim/agent.h"
 #include "sim/copy.h"
 #include "sim/memory_folder.h"
-#include "sim/save_disk.h"
 
 namespace caravan::sim {
 
@@ -45,7 +44,6 @@ class Machine {
   void restart();
 
   MemoryFolder disk;
-  SaveDisk save_disk;
   bool starts_no_process = false;
   bool freezes_new_copies = false;  // Before they have booted.
   std::function<void()> on_unlock;  // As the agent lets go of the host's lock.

@@ -145,9 +145,6 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& name = life.record->name();
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
-  if (life.may_be_saved && life.copies.back()->machine().name() == owner &&
-      (life.move == nullptr || life.move->ending))
-    return;  // `check_owner` objects to a guest that runs in the old epoch.
   if (life.revived_on == owner)
     return chronicle.reach(owner == life.move->source->name()
                                ? "an operator revived a copy on a source"

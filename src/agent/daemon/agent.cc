@@ -14,13 +14,11 @@
 #include "agent/daemon/memo_file.h"
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
-#include "agent/daemon/native_save_folder.h"
 #include "agent/daemon/ports.h"
 #include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
 #include "agent/host/disk_custody.h"
 #include "agent/host/reconciler.h"
-#include "agent/host/saves.h"
 #include "agent/host/settlement.h"
 #include "agent/host/sync_loop.h"
 #include "agent/host/template_reports.h"
@@ -69,35 +67,15 @@ void make_room_for_descriptors() {
 sigset_t set_up_process(const std::string& name) {
   allow_all_descriptors();
   make_room_for_descriptors();
-  sigset_t endings = hold_endings();
-  ::sigaddset(&endings, SIGPWR);
-  ::pthread_sigmask(SIG_BLOCK, &endings, nullptr);
-  std::signal(SIGXFSZ, SIG_IGN);  // A save that is too large fails instead.
+  const sigset_t endings = hold_endings();
   start_logging(name);
   return endings;
 }
 
-bool host_goes_down = false;  // Only the main thread uses it.
-
 // Returns whether to go on.
 bool pause_unless_ended(const sigset_t& endings, Duration time) {
   const timespec pause{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-  const int signal = ::sigtimedwait(&endings, nullptr, &pause);
-  host_goes_down |= signal == SIGPWR;
-  return signal < 0;
-}
-
-void rescue_vms_if_host_goes_down(Saves& saves, const AgentOptions& options,
-                                  const sigset_t& endings) {
-  while (!pause_unless_ended(endings, 0s)) continue;  // SIGTERM overtakes SIGPWR.
-  if (!host_goes_down) return;
-  spdlog::info("the host is going down, so its VMs are moved or saved");
-  saves.shut_down(options.shutdown_moves);
-}
-
-NativeSaveFolder save_folder_of(const AgentOptions& options) {
-  return NativeSaveFolder((options.save_dir.empty() ? options.state_dir : options.save_dir) /
-                          (options.name + ".saves"));
+  return ::sigtimedwait(&endings, nullptr, &pause) < 0;
 }
 
 // Repeats `attempt` while etcd cannot be reached, unless the agent is told to end.
@@ -119,20 +97,16 @@ Search search_for(const AgentOptions& options, const sigset_t& endings) {
   return search;
 }
 
-// The state folder's token counts only if it finds something. Otherwise this waits for etcd's,
-// unless the host may have work to do without that: to resume saved VMs.
+// The state folder's token counts only if it finds something. Otherwise this waits for etcd's.
 Result<Orphans> find_inheritance(const AgentOptions& options, HostRegistry& registry,
-                                 bool works_alone, const sigset_t& endings) {
+                                 const sigset_t& endings) {
   if (const std::optional<std::string> remembered = remembered_token(options)) {
     ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*remembered, search_for(options, endings)));
     if (orphans.arena) return orphans;
   }
   Result<std::string> token;
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
-    token = recorded_token(registry, options, search_for(options, endings));
-    if (works_alone && absl::IsUnavailable(token.status()))
-      token = token_of_guests(options, search_for(options, endings));
-    return token.status();
+    return (token = recorded_token(registry, options, search_for(options, endings))).status();
   }));
   const Search search = search_for(options, endings);
   ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*token, search));
@@ -247,25 +221,23 @@ bool every_vm_has_a_process(Host& host) {
 }
 
 [[noreturn]] void live(Host& host, Migrations& migrations, SyncLoop& loop, EventLog& events,
-                       const Uptime& uptime, const sigset_t& endings,
-                       const std::function<void()>& on_ending) {
+                       const Uptime& uptime, const sigset_t& endings) {
   {
     const Thread syncing(host.platform, "sync", [&] {
       if (const Status ended = loop.run(); !ended.ok()) give_up_name(host, ended);
     });
     while (pause_unless_ended(endings, 1h)) continue;
-    on_ending();
     while (!every_vm_has_a_process(host)) host.platform.sleep(kAliveInterval);
     loop.stop();
   }
-  spdlog::info(host_goes_down ? "stopping" : "stopping; the VMs run on");
+  spdlog::info("stopping; the VMs run on");
   const BackgroundCall<bool> noted(host.platform, [&] {  // The disk may hang.
     uptime.note_stopped();
     return true;
   });
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
   std::ignore = noted.result(1s);
-  events.note({"agent-stopped", host_goes_down ? "its host is going down" : "its VMs run on"});
+  events.note({"agent-stopped", "its VMs run on"});
   events.flush();
   host.registry.sign_off().IgnoreError();
   const Locked locked(host.lock);
@@ -283,25 +255,11 @@ bool every_vm_has_a_process(Host& host) {
   }
 }
 
-// Joins the fleet, settles what the last agent left, and only then takes commands and migrations.
-// Until then it serves its residents, and can save and resume them.
+// Settles what the last agent left, and only then takes commands and migrations.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
                         GuestPorts& guest_ports, Orphans& orphans, EventLog& events,
-                        NoticeReader& notices, const Uptime& uptime, const sigset_t& endings,
-                        const std::function<Result<Incarnation>()>& join) {
+                        NoticeReader& notices, const Uptime& uptime, const sigset_t& endings) {
   Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
-  NativeSaveFolder save_folder = save_folder_of(options);
-  Saves saves({host, save_folder, [&](const Deed& deed) { events.note(deed); },
-               std::bind_front(&GuestPorts::lease, &guest_ports)},
-              migrations);
-  saves.recover();
-  const auto on_ending = [&] { rescue_vms_if_host_goes_down(saves, options, endings); };
-
-  const Result<Incarnation> self = join();
-  if (!self.ok()) on_ending();
-  if (absl::IsAlreadyExists(self.status())) give_up_name(host, self.status());
-  if (!self.ok()) quit(self.status());
-  host.self.number = self->number;
   events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
   Templates templates(host, folder);
@@ -312,10 +270,7 @@ bool every_vm_has_a_process(Host& host) {
   });
 
   const auto catch_up = [&](const std::function<Status()>& step) {
-    const Status status = once_etcd_answers(endings, step);
-    if (status.ok()) return;
-    on_ending();
-    quit(status);
+    if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
   };
   loop.add({.hear = [&](const auto&, const auto& answer) { notices.hear(answer.notices()); }});
   catch_up([&] {  // First, so that nobody who is revoked is obeyed.
@@ -338,7 +293,6 @@ bool every_vm_has_a_process(Host& host) {
     return host.registry.hold_ports(options.listen.ip(), cooldown, choose);
   });
   catch_up([&] { return template_reports.restore(); });  // No running guest waits for it.
-  saves.note_registered();
 
   std::thread([&] {
     keep_house(host, templates, migrations, guest_ports, events, loop, options.history);
@@ -366,7 +320,7 @@ bool every_vm_has_a_process(Host& host) {
     guest_ports.doubt_ledger();
   }});
   loop.hasten();  // For the first figures.
-  live(host, migrations, loop, events, uptime, endings, on_ending);
+  live(host, migrations, loop, events, uptime, endings);
 }
 
 }  // namespace
@@ -386,9 +340,7 @@ Status run_agent(const AgentOptions& options) {
   Ports ports(options, tls, events, notices, uptime, memo);
   RETURN_IF_ERROR(ports.listen());
 
-  NativeSaveFolder save_folder = save_folder_of(options);
-  const bool has_saves = Saves::any_in(save_folder);
-  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, has_saves, endings));
+  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,
                    open_store(options, std::move(orphans.arena)));
   records::Host record = record_of(options, ports, orphans, *store);
@@ -396,8 +348,6 @@ Status run_agent(const AgentOptions& options) {
   Result<Incarnation> self;
   if (orphans.guests.empty()) {
     ASSIGN_OR_RETURN(orphans.arena_lock, lock_arena(store->arena()));
-  }
-  if (orphans.guests.empty() && !has_saves) {
     ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, {}, endings));
   }
 
@@ -420,21 +370,23 @@ Status run_agent(const AgentOptions& options) {
   resume_guests_without_leave(platform, lock, hypervisor);
   disks.load();
 
+  // The residents are served from here on. All else waits for etcd.
+  if (!self.ok())
+    self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
+  if (!self.ok() && !absl::IsAlreadyExists(self.status())) quit(self.status());
   NativeFolder unmade(options.state_dir / (options.name + ".unmade"));
   Host host{platform,
             lock,
             hypervisor,
             registry,
-            Incarnation{options.name},
+            self.value_or(Incarnation{options.name}),
             options.labels,
             guest_log(options),
             options.security,
             &unmade};
   host.disks = &disks;
-  serve(options, host, ports, guest_ports, orphans, events, notices, uptime, endings, [&] {
-    if (self.ok()) return self;
-    return join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
-  });
+  if (!self.ok()) give_up_name(host, self.status());
+  serve(options, host, ports, guest_ports, orphans, events, notices, uptime, endings);
 }
 
 }  // namespace caravan

@@ -22,17 +22,6 @@ void describe_power(const Vm& vm, api::Vm& description) {
   }
 }
 
-void describe_save(const Saved& saved, api::Vm& description) {
-  description.set_state(saved.condition == Saved::Condition::kSound   ? api::Vm::SAVED
-                        : saved.condition == Saved::Condition::kSpent ? api::Vm::UNKNOWN
-                                                                      : api::Vm::LOST);
-  description.set_note(saved.note);
-  description.set_address(saved.address.to_string());
-  description.set_steps(saved.steps);
-  description.clear_pid();
-  description.set_has_save(true);
-}
-
 api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) REQUIRES(host_lock) {
   api::Vm description;
   description.set_name(vm.name());
@@ -49,7 +38,6 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
     description.set_note("its memory is whole, and it waits for a process; see its agent's log");
   }
   if (vm.disk() != nullptr) describe_power(vm, description);
-  if (vm.saved) describe_save(*vm.saved, description);
   if (is_quarantined(vm)) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.describe_activity());
@@ -106,7 +94,6 @@ api::Host describe_host(const Host& host) {
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
   description.set_vms_real(list_real_guests(host.hypervisor).guests_size());
   description.set_vms_lost(host.vms_lost);
-  for (const std::string& warning : host.save_warnings) description.add_save_warnings(warning);
   const auto count = [&](Standing standing) REQUIRES(host_lock) {
     return host.hypervisor
         .select([&](const Vm& vm) REQUIRES(host_lock) {
@@ -121,10 +108,6 @@ api::Host describe_host(const Host& host) {
     description.add_vms_set_aside(vm->name());
   for (const auto& [name, vm] : host.hypervisor.vms()) {
     description.set_vm_pages(description.vm_pages() + vm->memory().memory_pages());
-    if (vm->saved && vm->saved->condition == Saved::Condition::kSound)
-      description.set_vms_saved(description.vms_saved() + 1);
-    if (!vm->saved && vm->activity == Activity::kSaving)
-      description.set_vms_saving(description.vms_saving() + 1);
   }
   description.set_pid(::getpid());
   return description;

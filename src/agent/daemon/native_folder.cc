@@ -17,8 +17,6 @@ namespace fs = std::filesystem;
 // A file is written under its name and this, and renamed once it is whole.
 constexpr const char* kDraft = "~draft";
 
-}  // namespace
-
 Result<std::vector<std::string>> files_in(const fs::path& folder) {
   std::vector<std::string> files;
   std::error_code failure;
@@ -45,8 +43,6 @@ Status make_durable_folder(const fs::path& path) {
   }
   return ok();
 }
-
-namespace {
 
 // A failure removes what has been written.
 class NativeDraft final : public Folder::Draft {

@@ -6,11 +6,6 @@
 
 namespace caravan {
 
-// One that is not there has none.
-Result<std::vector<std::string>> files_in(const std::filesystem::path& folder);
-Status sync_folder(const std::filesystem::path& path);
-Status make_durable_folder(const std::filesystem::path& path);
-
 // A folder of the file system. It is made when the first file is written, so an agent can start
 // where it cannot write.
 class NativeFolder final : public Folder {

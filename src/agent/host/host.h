@@ -28,7 +28,7 @@ struct Host {
   HostLock& lock;
   Hypervisor& hypervisor GUARDED_BY(host_lock);
   HostRegistry& registry;  // It blocks, so never call it with the lock.
-  Incarnation self;        // It has its number from before the host takes commands.
+  const Incarnation self;
   const std::map<std::string, std::string> labels;
   const std::filesystem::path guest_log;
   const Security security;
@@ -44,7 +44,6 @@ struct Host {
   uint32_t vms_lost GUARDED_BY(host_lock) = 0;       // etcd gives them to it, and it has no copy.
   std::set<uint64_t> ended GUARDED_BY(host_lock);    // Deleted VMs whose tombstones can go, by uid.
   Reconciler* reconciler = nullptr;                  // From before it takes commands.
-  std::vector<std::string> save_warnings GUARDED_BY(host_lock);  // As in api::Host.
 
   // Other hosts' prepared copies, by their names.
   std::multimap<std::string, std::shared_ptr<PreparedStore>> prepared GUARDED_BY(host_lock);
@@ -64,7 +63,7 @@ struct Host {
 
   // One that this host owns and that has not died, whether or not it is busy.
   Result<std::shared_ptr<Vm>> owned(const std::string& vm) const REQUIRES(host_lock);
-  // The same, but FAILED_PRECONDITION if it is busy or saved.
+  // The same, but FAILED_PRECONDITION if it is busy.
   Result<std::shared_ptr<Vm>> idle(const std::string& vm) const REQUIRES(host_lock);
   // FAILED_PRECONDITION if it is powered off.
   static Status check_on(const Vm& vm);

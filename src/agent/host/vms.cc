@@ -92,9 +92,7 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
       if (order.if_present()) continue;
       return namesake(host, name);
     }
-    if (alive.ok() && (*alive)->saved && (*alive)->idle()) {
-      doomed.vms.push_back(*alive);
-    } else if (alive.ok()) {
+    if (alive.ok()) {
       ASSIGN_OR_RETURN(doomed.vms.emplace_back(), host.idle(name));
     }
     doomed.records.push_back(record);
@@ -263,7 +261,7 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
     if (vm->metadata().standing == Standing::kGone)
       return error(Code::kAborted, "the page map is incomplete: VM {} has left {}", name,
                    host.name());
-    if (vm->observer != nullptr || vm->saved) return host.idle(name).status();
+    if (vm->observer != nullptr) return host.idle(name).status();
     std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().ram_pages() - next));
     for (uint64_t& number : numbers)
       number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));

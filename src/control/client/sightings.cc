@@ -1,7 +1,5 @@
 #include "control/client/sightings.h"
 
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 #include <set>
 
@@ -93,17 +91,6 @@ Result<std::vector<MigrationEntry>> migrations_of_deniers(const Client& client,
   return all;
 }
 
-Result<std::map<std::string, Result<api::Host>>> ask_deniers(
-    const Client& client, const std::vector<Sighting>& sightings) {
-  NamesByHost deniers;
-  for (const Sighting& each : sightings) {
-    if (each.owner == Sighting::Owner::kDeniesIt) deniers.try_emplace(each.record.host());
-  }
-  return call_each_host(client, deniers, [](const AgentClient& agent, const AgentClient::Names&) {
-    return agent.get_host();
-  });
-}
-
 // Whether the destination has said that it has no copy left. It says so once for all the rounds.
 bool has_left_destination(const std::string& vm, const std::string& id,
                           const std::vector<MigrationEntry>& open) {
@@ -155,7 +142,6 @@ struct Doubts {
     doubts.recovery = message_of(heard);
     ASSIGN_OR_RETURN(doubts.open, migrations_of_deniers(client, sightings));
     ASSIGN_OR_RETURN(doubts.findings, read_findings(client.store(), denied));
-    ASSIGN_OR_RETURN(doubts.deniers, ask_deniers(client, sightings));
     return doubts;
   }
 
@@ -164,12 +150,6 @@ struct Doubts {
       sighting.vm.set_state(api::Vm::UNKNOWN);
       sighting.vm.set_note("its host does not have it, but " + why);
     };
-    // A save that cannot be opened does not say which VMs it has.
-    if (const Result<api::Host>& owner = deniers[sighting.record.host()];
-        owner.ok() && !owner->save_warnings().empty()) {
-      sighting.vm.set_note("its host does not have it, unless it was saved: " +
-                           absl::StrJoin(owner->save_warnings(), "; "));
-    }
     if (!recovery.empty()) doubt("it " + recovery);
     for (const auto& [host, finding] : findings[sighting.record.name()]) {
       if (host != sighting.record.host() && finding.copy().uid() == sighting.record.uid())
@@ -181,7 +161,6 @@ struct Doubts {
   std::string recovery;  // Who is awaited, if anybody is.
   std::vector<MigrationEntry> open;
   Findings findings;
-  std::map<std::string, Result<api::Host>> deniers;
 };
 
 // A VM that its owner denies may have moved, or been deleted, since its record was read, and an

@@ -230,10 +230,6 @@ class DryRun {
       move.mutable_vms()->Assign(vms.begin(), vms.end());
     }
     drains_ms_ += step.moves.empty() ? sending_ms(group, {}) : step.ends_ms - now_ms_;
-    if (step.moves.empty() && roll_.options().to_disk()) {
-      add_move(step, {name}).set_to_disk(true);
-      return ok();
-    }
     return step.moves.empty() ? error(Code::kResourceExhausted, "no room") : ok();
   }
 

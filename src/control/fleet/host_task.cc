@@ -9,7 +9,6 @@
 
 #include "base/units.h"
 #include "control/client/hosts.h"
-#include "control/client/local_client.h"
 #include "control/client/migrations.h"
 #include "control/client/parallel.h"
 #include "control/client/release.h"
@@ -39,8 +38,6 @@ class Poll {
 };
 
 Status called_off() { return error(Code::kCancelled, "it was called off"); }
-
-bool is_on_disk(const api::Vm& vm) { return vm.has_save() || vm.state() == api::Vm::STOPPED; }
 
 // A holder that is away for its own maintenance will be held to the template when it returns. An
 // agent corrects the registry before it answers, so the last holder to return sees the loss.
@@ -203,12 +200,7 @@ Result<uint32_t> HostTask::count_vms_when_quiet() const {
     if (now.state() == api::Host::UNREACHABLE)
       return error(Code::kUnavailable, "it is unreachable");
     RETURN_IF_ERROR(check_same_api(now.name(), now.version()));
-    if (open.empty()) {
-      const uint32_t all = now.vms() + now.vms_arriving();
-      if (!options.to_disk()) return all;
-      ASSIGN_OR_RETURN(const AgentClient::Vms vms, client.agent(now).list_vms());
-      return std::max<uint32_t>(all, vms.size()) - std::ranges::count_if(vms, is_on_disk);
-    }
+    if (open.empty()) return now.vms() + now.vms_arriving();
     if (directive != Directive::kCancel) continue;
     const auto outbound = std::ranges::find_if(open, [&](const MigrationEntry& entry) {
       return entry.record.status().source() == host.name();
@@ -243,35 +235,7 @@ Status HostTask::drain() const {
   } else {
     ASSIGN_OR_RETURN(status, offer_drain(client, order, host.destination()));
   }
-  // A destination that was reserved may refuse for a passing reason, so the retries come first.
-  const bool stranded = host.destination().empty() || host.failed_attempts() >= options.retries();
-  if (options.to_disk() && stranded && status.state() == api::Migration::REFUSED) return save();
   return see_through(status);
-}
-
-Status HostTask::save() const {
-  ASSIGN_OR_RETURN(const LocalClient agent, LocalClient::find(client, host.name()));
-  RETURN_IF_ERROR(check_in_charge());
-  ASSIGN_OR_RETURN(const api::Save started, agent.start_save({}));
-  const std::string& id = started.status().id();
-  ASSIGN_OR_RETURN(const api::Save ended, agent.follow(id, [&](const api::Save&) {
-    if (directive == Directive::kCancel) agent.cancel(id).IgnoreError();
-    return directive != Directive::kLeave;
-  }));
-  if (ended.status().state() == api::Migration::COMMITTED) return ok();
-  return error(Code::kAborted, "its VMs were not saved: {}", ended.status().reason());
-}
-
-// An agent that has restarted is at it already.
-Status HostTask::resume_saved(const AgentClient& agent) const {
-  ASSIGN_OR_RETURN(const AgentClient::Vms vms, agent.list_vms());
-  std::vector<std::string> saved;
-  for (const api::Vm& vm : vms) {
-    if (vm.has_save()) saved.push_back(vm.name());
-  }
-  if (saved.empty()) return ok();
-  ASSIGN_OR_RETURN(const LocalClient local, LocalClient::find(client, host.name()));
-  return local.resume(saved, /*force=*/false).status();
 }
 
 Status HostTask::refill(const std::vector<std::string>& lodgers) const {
@@ -360,7 +324,6 @@ Status HostTask::await_return() const {
       if (back && check->problems().empty()) {
         if (!options.exec().empty()) note_return(agent);
         Status kept = check_templates_survive(client, roll, host);
-        if (options.to_disk()) kept.Update(resume_saved(agent));
         if (!absl::IsUnavailable(kept)) return kept;
       } else if (back) {
         return error(Code::kDataLoss, "it is back, but {}", check->problems(0));

@@ -26,8 +26,7 @@ struct HostTask {
   api::RollHost host;  // Cordoned, unless it is to be refilled.
   const std::atomic<Directive>& directive;
 
-  // OK once the host has no VM and no copy of one, and none can arrive. With `to_disk`, only
-  // those in its memory count.
+  // OK once the host has no VM and no copy of one, and none can arrive.
   Status empty_host() const;
   // The last look before its hook: this runner still holds its cordon, and it is still empty. If
   // the hook of a roll that etcd has forgotten may still run there, it gives words that say so.
@@ -36,7 +35,7 @@ struct HostTask {
   // After a failure, returns once no move of this step goes on, since the limits count it till
   // then.
   void outlast_moves() const;
-  // OK once its agent answers, its reference counts are right, and the VMs that it saved run.
+  // OK once its agent answers and its reference counts are right.
   Status await_return() const;
   // OK once `lodgers` have come to this host, or have another to themselves.
   Status refill(const std::vector<std::string>& lodgers) const;
@@ -51,8 +50,6 @@ struct HostTask {
   Result<std::string> find_forgotten_hook() const;
   void note_return(const AgentClient& agent) const;
   Status drain() const;
-  Status save() const;
-  Status resume_saved(const AgentClient& agent) const;
   Status take_in(const std::vector<std::string>& lodgers) const;
   Status move(const std::vector<std::string>& vms, const std::string& from,
               const std::string& to) const;

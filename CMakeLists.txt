@@ -22,8 +22,7 @@ foreach(folder
     hypervisor/qemu/abi hypervisor/qemu/shim hypervisor/qemu/keeper hypervisor/qemu
     hypervisor/kinds
     registry
-    migration/protocol migration/transfer migration/policy migration/transport migration/prepared
-    migration
+    migration/protocol migration/transfer migration/policy migration/transport migration
     agent/web agent/host agent/daemon
     member
     control/client control/fleet

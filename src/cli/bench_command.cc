@@ -150,25 +150,6 @@ void add_network_flags(CLI::App& command, BenchFlags& flags) {
       "Put the VMs' clients beside the source or the destination, so that they use the link");
 }
 
-void add_prepare_flags(CLI::App& command, std::optional<Preparing>& prepare) {
-  const auto given = [&]() -> Preparing& { return prepare ? *prepare : prepare.emplace(); };
-  CLI::Option* const flag =
-      add_prepare_flag(command, given, "Prepare a copy first, and report that apart");
-  const auto add = [&](const char* name, const char* type, auto parse, auto field,
-                       const char* help) {
-    const auto store = [=](const std::string& text) {
-      const auto value = parse(text);
-      reject_unless_ok(name, value.status());
-      given().*field = *value;
-    };
-    command.add_option_function<std::string>(name, store, help)->type_name(type)->needs(flag);
-  };
-  add("--prepare-bandwidth", "RATE", parse_bits_per_s, &Preparing::bandwidth_bits_per_s,
-      "The prepared copy's limit, in place of --bandwidth");
-  add("--prepare-for", "TIME", parse_duration, &Preparing::stands_for,
-      "How long it stands once it is whole (default: half as long as that took)");
-}
-
 }  // namespace
 
 void add_bench_command(Program& program) {
@@ -187,7 +168,6 @@ void add_bench_command(Program& program) {
   add_labels(command, "--priority", flags.priorities,
              "Of a VM or a set under --deadline, as in db=10");
   command.get_option("--priority")->needs("--deadline");
-  add_prepare_flags(command, flags.options.prepare);
   add_network_flags(command, flags);
   // This tests a source that is nearly full, and has no gain to measure. It is off because it
   // starves the VMs: with 32 MiB free the worst kept 17% of its work (journal/figures.md). Turn it

@@ -43,38 +43,6 @@ Json json_of(const Neighbours& neighbours) {
             {"answered", pings.answered}}}};
 }
 
-Json json_of(const Stretch& stretch) {
-  return {{"seconds", to_seconds(stretch.time)},
-          {"wire_bytes", stretch.traffic.sent_bytes},
-          {"source_processor_seconds", stretch.processor_seconds[Testbed::kSource]},
-          {"destination_processor_seconds", stretch.processor_seconds[Testbed::kDestination]}};
-}
-
-Json json_of(const PreparedFigures& prepared) {
-  const api::Migration& last = prepared.in_step.status;
-  Json json = {{"state", enum_name(last.state())},
-               {"forecast_seconds", last.seconds_left() > 0 ? Json(last.seconds_left()) : Json()},
-               {"remaining_bytes", last.remaining_bytes()},
-               {"first_copy", json_of(prepared.first_copy)},
-               {"in_step", json_of(prepared.in_step)}};
-  json["in_step"].update(json_of(prepared.while_in_step));
-  return json;
-}
-
-std::string describe(const Stretch& stretch) {
-  return fmt::format(
-      "{} in {}, for {:.1f} processor seconds on the source and {:.1f} on the destination",
-      format_bytes(stretch.traffic.sent_bytes), format_duration(stretch.time),
-      stretch.processor_seconds[Testbed::kSource],
-      stretch.processor_seconds[Testbed::kDestination]);
-}
-
-std::string describe_forecast(const api::Migration& last) {
-  if (last.seconds_left() == 0) return "none: " + last.reason();
-  return fmt::format("{}, with {} out of date", format_duration(from_seconds(last.seconds_left())),
-                     format_bytes(last.remaining_bytes()));
-}
-
 Json json_of(const Survival& survival) {
   return {{"source_killed", survival.source_killed},
           {"forecast_seconds",
@@ -175,9 +143,8 @@ std::string main_figures(const BenchResult& result) {
                                 ? fmt::format("over floor {:.3f}", *result.over_floor())
                                 : fmt::format("{} after {}", enum_name(result.migration.state()),
                                               format_duration(result.drain_time));
-  return fmt::format("{} | stall {:.1f} ms worst, {:.1f} median | work kept {:.1f}%{}",
-                     (result.prepared ? "prepared, " : "") + speed, waits.max_stall_ms,
-                     waits.median_stall_ms, kept.min * 100,
+  return fmt::format("{} | stall {:.1f} ms worst, {:.1f} median | work kept {:.1f}%{}", speed,
+                     waits.max_stall_ms, waits.median_stall_ms, kept.min * 100,
                      result.shaped_by_kernel ? "" : " | paced in process");
 }
 
@@ -215,7 +182,6 @@ Json bench_json(const ScenarioFlags& flags, const BenchOptions& options,
   for (const Spell& spell : options.weather) json["weather"].push_back(spell.text);
   if (result.neighbours) json.update(json_of(*result.neighbours));
   if (result.survival) json["deadline"] = json_of(*result.survival);
-  if (result.prepared) json["prepared"] = json_of(*result.prepared);
   json.update(json_of(result.in_drain));
   json["at_rest"] = json_of(result.at_rest);
   for (const HostFigures& host : result.hosts) json[host.after.name()] = json_of(host);
@@ -238,12 +204,6 @@ std::string bench_text(const ScenarioFlags& flags, const BenchOptions& options,
                            {"footprint", describe_footprint(result)},
                            {"drain", describe_drain(options, result)},
                            {"wire", describe_wire(result)}};
-  if (const auto& prepared = result.prepared) {
-    rows.push_back({"first copy", describe(prepared->first_copy)});
-    rows.push_back({"kept in step", describe(prepared->in_step)});
-    rows.push_back({"meanwhile", describe(prepared->while_in_step)});
-    rows.push_back({"forecast", describe_forecast(prepared->in_step.status)});
-  }
   if (result.survival) rows.push_back({"deadline", describe(*result.survival)});
   for (const Spell& spell : options.weather) rows.push_back({"weather", spell.text});
   if (result.neighbours) rows.push_back({"neighbours", describe(*result.neighbours)});

@@ -68,8 +68,7 @@ TEST_F(CommandTest, TurnsMigrationFlagsIntoOptions) {
                           {"dry_run", false},
                           {"resume_within_ms", 120'000},
                           {"deadline", as_json(api::Deadline())},
-                          {"only_link", false},
-                          {"prepare", false}}));
+                          {"only_link", false}}));
 }
 
 TEST_F(CommandTest, ReportsBadUsageAsOneJsonValue) {

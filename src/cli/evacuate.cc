@@ -146,7 +146,7 @@ Result<Report> drain_hosts(const Client& client, const DrainFlags& flags) {
     (each.json->value("source_empty", false) ? empty : others)
         .push_back(each.json->value("source", ""));
   all.json->update({{"source_empty", others.empty()}, {"emptied", empty}, {"not_emptied", others}});
-  if (move.dry_run || move.options.prepare()) return all;
+  if (move.dry_run) return all;
   if (!empty.empty())
     all.text +=
         fmt::format("These are empty, and may be switched off: {}.\n", fmt::join(empty, ", "));

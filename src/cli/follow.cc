@@ -28,11 +28,7 @@ Migration follow(const Client& client, Migration last, std::optional<Instant> de
       unconfirmed_since = now;
     last = status;
     const bool overdue = deadline && now > *deadline && status.state() != Migration::RELEASING;
-    // A prepared copy may stay in either of these states for ever.
-    const bool stands =
-        status.state() == Migration::PREPARED || status.waits_for() == Migration::ROOM;
-    return !stands && !stopped_waiting && !overdue &&
-           now - unconfirmed_since < confirmation_patience;
+    return !stopped_waiting && !overdue && now - unconfirmed_since < confirmation_patience;
   });
   tell(progress.finish());
   if (!watched.ok()) last.set_reason(last.reason() + ", and the outcome is not known");
@@ -44,8 +40,7 @@ Exit exit_for(const Migration& status) {
   if (status.state() == Migration::ABORTED) return Exit::kAborted;
   if (status.quarantined_vms_size() + status.resolved_vms_size() + status.missing_vms_size() > 0)
     return Exit::kFailed;
-  if (is_final(status) || status.state() == Migration::PREPARED) return Exit::kDone;
-  return status.prepares() ? Exit::kFailed : Exit::kUnsettled;
+  return is_final(status) ? Exit::kDone : Exit::kUnsettled;
 }
 
 Report report_outcome(const Migration& status) {

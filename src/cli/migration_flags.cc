@@ -127,12 +127,4 @@ void add_deadline_flag(CLI::App& command, Options& options, const std::string& h
   add_amount(command, "--deadline", "TIME", parse_in<std::chrono::milliseconds>, set, help);
 }
 
-// With this, lumenfield drained in 0.03 times its floor, against 1.03. It is off because it
-// moves no VM, and uses the link and a neighbour's spare memory for as long as it stands. Turn it
-// on before a window, or on a host that may be taken away. See journal/prepared-copy.md.
-CLI::Option* add_prepare_flag(CLI::App& command, const std::function<void()>& set,
-                              const std::string& help) {
-  return command.add_flag_callback("--prepare", set, help);
-}
-
 }  // namespace caravan

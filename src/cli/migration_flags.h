@@ -14,7 +14,5 @@ void add_deadline_flag(CLI::App& command, api::MigrationOptions& options, const 
 
 void add_bandwidth_flag(CLI::App& command, const std::function<void(uint64_t bits_per_s)>& set);
 void add_max_stall_flag(CLI::App& command, const std::function<void(uint64_t)>& store_us);
-CLI::Option* add_prepare_flag(CLI::App& command, const std::function<void()>& set,
-                              const std::string& help);
 
 }  // namespace caravan

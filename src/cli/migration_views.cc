@@ -9,7 +9,6 @@
 #include "base/json/json.h"
 #include "base/units.h"
 #include "cli/deadline_views.h"
-#include "cli/prepared_views.h"
 #include "cli/table.h"
 #include "cli/timeline_view.h"
 #include "control/client/unsettled.h"
@@ -192,7 +191,6 @@ std::string format_list(const std::vector<Migration>& migrations) {
 
 std::string format_details(const Migration& status) {
   const std::string timeline = format_timeline(status.timeline());
-  if (status.prepares()) return format_prepared_details(status, start_of(status)) + timeline;
   std::vector<Row> rows = {
       {"id", status.id()},
       {"state", enum_name(status.state()) + (status.in_doubt() ? ", in doubt" : "")},
@@ -248,8 +246,7 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
                                   : fmt::format("{} of {}", sent, format_bytes(total)));
     if (status.remaining_bytes() > 0 && status.rate_bytes_per_s() > 0) {
       parts.push_back(format_rate(static_cast<double>(status.rate_bytes_per_s())));
-      parts.push_back(format_seconds(status.seconds_left()) +
-                      (status.prepares() ? " to drain" : " left"));
+      parts.push_back(format_seconds(status.seconds_left()) + " left");
     }
   }
   if (!status.reason().empty()) {
@@ -266,7 +263,6 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
 }
 
 std::string format_outcome(const Migration& status) {
-  if (status.prepares() && status.state() != Migration::REFUSED) return format_prepared(status);
   switch (status.state()) {
     case Migration::COMMITTED:
       return format_commit(status) + warning_of(status);

@@ -46,8 +46,7 @@ Result<Migration> wait_until_recorded(const Client& client, const Migration& sta
 Exit exit_of_move(const Migration& status, const MoveFlags& flags) {
   if (is_final(status) || awaits_operator(status)) return exit_for(status);
   if (flags.dry_run) return Exit::kFailed;
-  if (flags.detach && !stopped_waiting) return Exit::kDone;
-  return status.prepares() ? exit_for(status) : Exit::kUnsettled;
+  return flags.detach && !stopped_waiting ? Exit::kDone : Exit::kUnsettled;
 }
 
 Report report_move(const Migration& status, const MoveFlags& flags) {
@@ -215,11 +214,6 @@ Result<Remains> look_under_cordon(const Client& caller, const std::string& host,
 }  // namespace
 
 Result<Report> drain(const Client& caller, const MoveFlags& flags) {
-  if (flags.options.prepare()) {
-    ASSIGN_OR_RETURN(Report report, move(caller, flags, /*drain=*/true));
-    (*report.json)["source_empty"] = false;
-    return report;
-  }
   const KeyRange own = KeyRange::under(keys::host(flags.source));
   const Client client =
       caller.reading_ahead({own, KeyRange::only(keys::cordoned(flags.source)),

@@ -63,13 +63,6 @@ void add_drain(Program& program) {
   add_deadline_flag(
       command, flags.options,
       "The host is taken away after this long: save its VMs in waves, by their label priority");
-  CLI::Option* const prepare = add_prepare_flag(
-      command, [&] { flags.options.set_prepare(true); },
-      "Move nothing, but keep a copy on a neighbour in step, so that a later drain takes seconds");
-  for (const char* of_the_drain : {"--dry-run", "--split", "--deadline", "--no-sharing"}) {
-    if (CLI::Option* const other = command.get_option_no_throw(of_the_drain))
-      prepare->excludes(other);
-  }
 }
 
 void add_migrate(Program& program) {

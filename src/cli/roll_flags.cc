@@ -91,9 +91,6 @@ void RollFlags::add_to(CLI::App& command) {
       "--window", "WHEN", parse_window,
       [](Options& options, auto& text) { options.set_window(text); },
       "Begin hosts only then, such as 'Mon-Fri 22:00-06:00 Europe/Oslo' (default: always)");
-  add_prepare_flag(
-      command, [this] { options_.set_prepare(true); },
-      "Copy the next hosts ahead to their spares, also before the window opens");
   add_restart_flags(command, options_);
   add_migration_flags(command, migration_);
   flags_ = command.get_options();

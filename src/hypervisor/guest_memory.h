@@ -46,16 +46,6 @@ class PageWriter {
   virtual std::span<const FrameId> arena_frames() const { return {}; }
 };
 
-// Follows a guest that takes commands meanwhile, as a prepared copy does.
-class MemoryWatcher {
- public:
-  virtual ~MemoryWatcher() = default;
-
-  virtual void written(PageNumber page) = 0;  // Whoever has taken it from the dirty log.
-  virtual void forking() = 0;                 // Its private pages are about to be shared.
-  virtual void leaving() = 0;                 // Its pages may now change without the log.
-};
-
 // A guest's memory. Each page is either *private*, or maps a frame of the host's store read-only,
 // which other pages may map too. A private page counts against the host's cap, but its bytes need
 // not lie in the arena, so they are reached only through `read` and `install`.
@@ -101,7 +91,6 @@ class GuestMemory {
   // Empties the log, and calls `visit` with each of its pages, in rising order. A write that races
   // this is in the next harvest.
   virtual void harvest(absl::FunctionRef<void(PageNumber)> visit) = 0;
-  MemoryWatcher* watcher = nullptr;  // `harvest` must show it each page too.
   // How many times a page has joined the log.
   virtual uint64_t pages_dirtied() const = 0;
 

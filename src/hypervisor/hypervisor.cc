@@ -22,10 +22,7 @@ Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec, Vm* replac
   if (find(spec.name).get() != replaces) {
     return error(Code::kAlreadyExists, "this host already has a VM named '{}'", spec.name);
   }
-  Result<std::unique_ptr<GuestInstance>> made = backend_.create(*this, spec);
-  while (absl::IsResourceExhausted(made.status()) && expend_for(store_->room() + 1UL))
-    made = backend_.create(*this, spec);
-  ASSIGN_OR_RETURN(std::unique_ptr<GuestInstance> instance, std::move(made));
+  ASSIGN_OR_RETURN(std::unique_ptr<GuestInstance> instance, backend_.create(*this, spec));
   Metadata& metadata = instance->metadata();
   metadata.name = spec.name;
   metadata.id = spec.id;
@@ -95,7 +92,6 @@ void Hypervisor::retire(Vm& vm) {
   vm.execution().retire();
   vm.observer = nullptr;
   vm.awaits_process = false;
-  ++copies_ended_;
   gone_.push_back(std::move(vms_.extract(vm.name()).mapped()));
 }
 
@@ -127,7 +123,7 @@ void Hypervisor::serve_faults(Vm& vm) {
     return access == Access::kRead || vm.allow_write(page, access, unreserved);
   };
   while (!vm.serve_faults(resolve) && owned_here(vm) &&
-         (expend_for(1) || (vm.metadata().standing != Standing::kCreating && make_room()))) {
+         vm.metadata().standing != Standing::kCreating && make_room()) {
   }
 }
 
@@ -156,16 +152,7 @@ uint64_t Hypervisor::idle_frames() const {
   return frames;
 }
 
-bool Hypervisor::expend_for(uint64_t frames) {
-  bool freed = false;
-  for (Reclaimable* const copy : reclaimables_) {
-    while (copy->expendable() && store_->room() < frames && copy->give_way()) freed = true;
-  }
-  return freed;
-}
-
 bool Hypervisor::reclaim_idle_frames() {
-  if (expend_for(store_->room() + 1UL)) return true;
   const auto idle = std::ranges::find_if(
       reclaimables_, [](const Reclaimable* migration) { return migration->idle_frames() > 0; });
   if (idle == reclaimables_.end()) return false;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <list>
 #include <map>
@@ -29,8 +28,6 @@ class Reclaimable {
   virtual bool give_way() = 0;
   // How many frames it holds only until somebody else wants them, as one without a link does.
   virtual uint64_t idle_frames() const = 0;
-  // A prepared copy gives way at once, first, and even to a new VM or template.
-  virtual bool expendable() const { return false; }
   // How many entries its tables have, with those of the guests that it brings.
   virtual uint64_t table_entries() const { return 0; }
 };
@@ -71,7 +68,6 @@ class Hypervisor {
   void destroy(Vm& vm);
   // The same for a VM that has moved, except that its process lingers to redirect clients.
   void retire(Vm& vm);
-  uint64_t copies_ended() const { return copies_ended_; }  // In either way.
   // Whether frames are still to be freed.
   bool dismantling() const { return !gone_.empty(); }
 
@@ -90,17 +86,13 @@ class Hypervisor {
   // Inbound migrations. Those with idle frames give way first, and otherwise the newest.
   void add_reclaimable(Reclaimable& migration) { reclaimables_.push_front(&migration); }
   void remove_reclaimable(Reclaimable& migration) { reclaimables_.remove(&migration); }
-  bool has_reclaimables() const {
-    return !std::ranges::all_of(reclaimables_, &Reclaimable::expendable);
-  }
+  bool has_reclaimables() const { return !reclaimables_.empty(); }
   uint64_t idle_frames() const;
   // Those of all inbound migrations, and of the page tables of all other VMs.
   uint64_t table_entries() const;
   // Has one migration give up its idle frames, which are then freed by and by. False if none has
   // any.
   bool reclaim_idle_frames();
-  // Has prepared copies give way until so many frames are available. Returns whether any did.
-  bool expend_for(uint64_t frames);
 
  private:
   void finish_noting_leave();
@@ -114,7 +106,6 @@ class Hypervisor {
   Backend& backend_;
   std::map<std::string, std::shared_ptr<Vm>, std::less<>> vms_;
   std::vector<std::shared_ptr<Vm>> gone_;
-  uint64_t copies_ended_ = 0;
   std::list<Reclaimable*> reclaimables_;
   TemplateMerger merger_{*store_, environment_};
 };

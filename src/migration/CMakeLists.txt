@@ -1,2 +1,1 @@
-caravan_library(migration
-  USES caravan::policy caravan::prepared caravan::protocol caravan::transfer spdlog::spdlog)
+caravan_library(migration USES caravan::policy caravan::protocol caravan::transfer spdlog::spdlog)

@@ -107,46 +107,9 @@ bool Destination::work() {
     tell(Offered{});
     const Status fit = ticket_.disks ? ticket_.disks->admit(importer_->offer()) : ok();
     disks_fit_ = {fit.code(), message_of(fit)};
-    pending_ = importer_->link(std::bind_front(&Destination::claim_prepared, this));
+    pending_ = importer_->link();
   }
-  return pending_ ? consider_offer() : land_prepared_blocks() || importer_->work();
-}
-
-uint64_t Destination::claim_prepared(Receiver& receiver) {
-  const wire::Claim& claim = receiver.offer().claim();
-  if (!ticket_.prepared || !ticket_.refusal.empty()) return 0;
-  if (receiver.offer().dry_run())
-    return claim.copy() == ticket_.prepared->copy() ? claim.frames() : 0;
-  const std::optional<uint64_t> spared =
-      ticket_.prepared->claim(claim, [&](ShareId share, FrameId frame) REQUIRES(frames_lock) {
-        return receiver.link(share, frame);
-      });
-  claims_prepared_ = spared.has_value();
-  if (spared) receiver.adopt = std::bind_front(&PreparedStore::adopt, ticket_.prepared);
-  release_prepared();  // The migration may have ended meanwhile.
-  return spared.value_or(0);
-}
-
-// A guest that is built has its disk.
-bool Destination::land_prepared_blocks() {
-  if (!claims_prepared_ || !is<Receiving>(protocol_.state().copy)) return false;
-  Message message;
-  const bool packed = std::ranges::any_of(terms().all_guests(), [&](GuestIndex guest) {
-    return ticket_.prepared->pack_blocks(guest, message);
-  });
-  if (packed && is<Receiving>(protocol_.state().copy))
-    give_up_unless(importer_->land(message.header.frames(), message.payload));
-  release_prepared();
-  return packed;
-}
-
-void Destination::release_prepared() {
-  const State& copy = protocol_.state().copy;
-  if (!claims_prepared_ || is<Admitting, Building>(copy) ||
-      (is<Receiving>(copy) && ticket_.prepared->has_blocks()))
-    return;
-  claims_prepared_ = false;
-  ticket_.prepared->release();
+  return pending_ ? consider_offer() : importer_->work();
 }
 
 // Returns false if it must be called again later.
@@ -166,7 +129,6 @@ bool Destination::consider_offer() {
   const Status admitted = [&]() -> Status {
     if (!reserved.ok() || importer_->offer().dry_run()) return reserved.status();
     RETURN_IF_ERROR(create_guests());
-    if (claims_prepared_) ticket_.prepared->discard();
     return importer_->place_shares();
   }();
   if (at_end(protocol_.state().copy)) return true;
@@ -245,9 +207,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   heartbeat.set_registry_away(registry_away_);
   if (ticket_.disks && beats()) heartbeat.set_base_arriving(ticket_.disks->take_progress());
   for (const GuestIndex guest : group().indexes()) {
-    if (!at_end(protocol_.loan(guest)) &&
-        (!group()[guest]->execution().ready() ||
-         (claims_prepared_ && ticket_.prepared->has_blocks(guest))))
+    if (!at_end(protocol_.loan(guest)) && !group()[guest]->execution().ready())
       heartbeat.add_guests_unready(raw(guest));
   }
   if (importer_) importer_->tick(heartbeat);
@@ -343,7 +303,6 @@ void Destination::step(const Event& event) {
   for (const Effect& effect : effects)
     std::visit([this](const auto& each) { carry_out(each); }, effect);
   if (importer_ && at_end(protocol_.state().copy)) importer_->close();
-  release_prepared();
   if (stopping_.size() > awaited) watch_guests();
 }
 

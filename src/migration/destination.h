@@ -11,7 +11,6 @@
 #include "migration/homecoming.h"
 #include "migration/importer.h"
 #include "migration/participant.h"
-#include "migration/prepared/store.h"
 #include "migration/pulses.h"
 
 namespace caravan {
@@ -52,8 +51,7 @@ class Destination final : public Participant, public Reclaimable {
     std::string refusal;        // Why this host takes no guests just now.
     uint64_t source_incarnation = 0;
     Duration resume_within{};
-    std::shared_ptr<Disks> disks;             // Null if the host keeps none.
-    std::shared_ptr<PreparedStore> prepared;  // The source's copy, if this host has one.
+    std::shared_ptr<Disks> disks;  // Null if the host keeps none.
   };
 
   Destination(Hypervisor& host, Ticket ticket, Wake wake);
@@ -99,9 +97,6 @@ class Destination final : public Participant, public Reclaimable {
   uint64_t table_entries() const override { return table_entries_; }
 
   Status on_offer(const wire::Offer& offer);
-  uint64_t claim_prepared(Receiver& receiver);
-  bool land_prepared_blocks();
-  void release_prepared();
   bool consider_offer();
   Status create_guests();
   Status on_handover(const wire::Handover& handover);
@@ -150,7 +145,6 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.
   std::optional<wire::Accept> accept_;
   uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.
-  bool claims_prepared_ = false;  // Until the tables hold its frames.
   bool registry_away_ = false;
   bool may_renew_ = true;  // A narrow path has room for no more requests than heartbeats.
 };

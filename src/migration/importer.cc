@@ -21,9 +21,8 @@ Importer::Importer(Participant& destination, const protocol::DestinationProtocol
 
 // Admission.
 
-wire::Accept Importer::link(absl::FunctionRef<uint64_t(Receiver&)> link_prepared) {
+wire::Accept Importer::link() {
   wire::Accept accept = receiver_->link();
-  accept.mutable_capacity()->set_prepared_frames(link_prepared(*receiver_));
   fit_ = receiver_->check_guests();
   describe_room(*accept.mutable_capacity());
   return accept;
@@ -46,12 +45,9 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
   RETURN_IF_ERROR(fit_);
   const FrameStore& store = host_.store();
   const policy::StoreFigures figures{store.cap(), store.reserved(), store.short_of_disk()};
-  // A dry run claims nothing, so for it the frames of a prepared copy count as free.
-  wire::Capacity room = capacity;
-  if (!offer().dry_run()) room.set_linked_frames(room.linked_frames() + room.prepared_frames());
   ASSIGN_OR_RETURN(const uint64_t frames,
-                   policy::admit(offer(), room, figures, destination_.terms().destination));
-  admitted_frames_ = offer().frames() - std::min(offer().frames(), room.linked_frames());
+                   policy::admit(offer(), capacity, figures, destination_.terms().destination));
+  admitted_frames_ = offer().frames() - std::min(offer().frames(), capacity.linked_frames());
   if (offer().dry_run() || reservation_.grow_to(frames)) return true;
   if (host_.reclaim_idle_frames()) return false;
   return explain(out_of_frames());  // Somebody has taken frames since they were counted.

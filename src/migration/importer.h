@@ -30,7 +30,7 @@ class Importer {
 
   // Admission, in this order. The guests are made before the last. `link` and `place_shares`
   // release the lock.
-  wire::Accept link(absl::FunctionRef<uint64_t(Receiver&)> link_prepared);
+  wire::Accept link();
   // Brings the capacity up to date. False if the group fits only once another migration, which has
   // been told to, has freed its idle frames: then call it again later.
   Result<bool> admit(wire::Capacity& capacity);

@@ -39,10 +39,6 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
       exporter_(*this, protocol_, order.options, order.seed, order.make_planner, order.setting),
       lender_(*this, protocol_, order.seed),
       report_(*this, protocol_, exporter_, lender_, order.status) {
-  if (order.prepared) {
-    listing_ = std::make_unique<Listing>(order.prepared);
-    listed_ = Listed::kNot;
-  }
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
                                                  : policy::kDefaultMaxStall);
 }
@@ -79,21 +75,13 @@ void Source::set_max_stall(Duration max_stall) {
 // What happens.
 
 bool Source::work() {
-  if (is<source_copy::Surveying>(protocol_.state().copy)) return survey_some();
+  if (is<source_copy::Surveying>(protocol_.state().copy)) return exporter_.survey_some();
   if (is<source_copy::Freeing>(protocol_.state().copy)) {
     if (host().dismantling()) return host().tidy_some();
     tell(Freed{});
   }
   if (!is<source_copy::Copying>(protocol_.state().copy) || !lender_.audit_some()) return false;
   advanced_at_ = now();
-  return true;
-}
-
-bool Source::survey_some() {
-  if (!exporter_.sender().surveyed() || listed_ == Listed::kAll) return exporter_.survey_some();
-  if (std::exchange(listed_, Listed::kPartly) != Listed::kNot) return false;
-  *exporter_.offer().mutable_claim() = listing_->list(host(), group(), exporter_.sender());
-  listed_ = Listed::kAll;
   return true;
 }
 
@@ -147,7 +135,6 @@ void Source::hear_of_silent(const wire::Tally& tally) {
 }
 
 Status Source::on_accept(const wire::Accept& accept) {
-  if (listing_) listing_->hear(accept, host().environment(), exporter_.sender());
   RETURN_IF_ERROR(exporter_.accept(accept));
   lender_.prepare();
   tell(Admitted{});
@@ -184,10 +171,7 @@ bool Source::produce_more(Lane lane, Message& message) {
   }
   if (sounding_ != Sounding::kSent) return false;
   if (lane == Lane::kBulk) hand_over_due();
-  if (!exporter_.produce(lane, message)) return false;
-  if (listing_ && message.header.has_map())
-    host().environment().unlocked([&] { listing_->add_slots(*message.header.mutable_map()); });
-  return true;
+  return exporter_.produce(lane, message);
 }
 
 void Source::on_tick(wire::Heartbeat& heartbeat) {
@@ -352,7 +336,6 @@ void Source::carry_out(Pause pause) {
 void Source::carry_out(HandOver handover) {
   Vm& vm = *group()[handover.guest];
   if (handover.loan > 1) spdlog::info("migration={} vm={} is handed over again", id_, vm.name());
-  if (MemoryWatcher* const watcher = vm.instance().memory().watcher) watcher->leaving();
   vm.become(copy_state::Lent{.before_leave = true});
   pausing_.erase(handover.guest);
   advanced_at_ = now();
@@ -398,12 +381,6 @@ void Source::carry_out(Retire retire) {
 void Source::carry_out(RunAhead ahead) {
   lender_.end_audit(ahead.guest);
   obey(ahead);
-}
-
-api::Migration Source::status() const {
-  api::Migration status = report_.status();
-  if (listing_) status.set_prepared_bytes(listing_->frames_granted() * kPageBytes);
-  return status;
 }
 
 void Source::locate(const Vm& vm, api::Vm& description) const {

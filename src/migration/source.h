@@ -7,7 +7,6 @@
 #include "migration/exporter.h"
 #include "migration/lender.h"
 #include "migration/participant.h"
-#include "migration/prepared/listing.h"
 #include "migration/report.h"
 #include "migration/turns.h"
 
@@ -27,7 +26,6 @@ class Source final : public Participant {
     uint64_t destination_incarnation = 0;
     policy::PlannerMaker make_planner = policy::make_wave_planner;
     Countdown::Setting setting;
-    std::shared_ptr<Feeder> prepared;  // The copy that it is to finish, if any.
   };
 
   Source(Hypervisor& host, const Order& order, const Group& group, Wake wake);
@@ -47,7 +45,7 @@ class Source final : public Participant {
   }
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
-  api::Migration status() const;
+  api::Migration status() const { return report_.status(); }
   // Puts in where a guest of the group executes, if that is not here.
   void locate(const Vm& vm, api::Vm& description) const;
 
@@ -81,7 +79,6 @@ class Source final : public Participant {
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
 
-  bool survey_some();
   Status on_accept(const wire::Accept& accept);
   Status on_ready(const wire::Ready& ready);
   Status on_resumed(const wire::Resumed& resumed);
@@ -113,8 +110,6 @@ class Source final : public Participant {
   Exporter exporter_;
   Lender lender_;
   Report report_;
-  std::unique_ptr<Listing> listing_;  // If it has a prepared copy.
-  enum class Listed { kNot, kPartly, kAll } listed_ = Listed::kAll;
   Turns turns_;
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
   wire::Handover handover_;     // Guests that pause together go in one message.

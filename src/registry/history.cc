@@ -209,15 +209,9 @@ Result<std::vector<std::string>> Registry::open_ids_of(const std::string& host) 
   return names_under(index, keys::open(host));
 }
 
-Result<std::vector<MigrationEntry>> Registry::open_migrations_of(const std::string& host,
-                                                                 bool with_prepared) {
+Result<std::vector<MigrationEntry>> Registry::open_migrations_of(const std::string& host) {
   ASSIGN_OR_RETURN(const Snapshot index, store_->read({KeyRange::under(keys::open(host))}));
-  ASSIGN_OR_RETURN(std::vector<MigrationEntry> open,
-                   read_migrations(*store_, index.revision, names_under(index, keys::open(host))));
-  std::erase_if(open, [&](const MigrationEntry& each) {
-    return each.record.status().prepares() && !with_prepared;
-  });
-  return open;
+  return read_migrations(*store_, index.revision, names_under(index, keys::open(host)));
 }
 
 }  // namespace caravan

@@ -110,13 +110,11 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
       .writes = {{keys::migration_record(id), value},
                  {keys::group(id), group_digest(record)},
                  {keys::open(source.host, id), keys::kSource},
+                 {keys::open(destination, id), keys::kDestination},
                  claim_on(record.status(), source.host),
                  claim_on(record.status(), destination)},
       .reads = {{KeyRange::only(keys::incarnation(source.host))},
                 {KeyRange::only(keys::migration_record(id))}}};
-  // A prepared copy leaves its destination nothing to settle.
-  if (!record.status().prepares())
-    opening.writes.push_back({keys::open(destination, id), keys::kDestination});
   const std::string& whole = record.status().round_of();
   if (!whole.empty()) {
     opening.conditions.push_back(Condition::absent(KeyRange::only(keys::outcome(whole))));

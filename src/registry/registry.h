@@ -196,9 +196,7 @@ class Registry {
   // Oldest first, without their rounds. It reads the records of only those that it gives.
   Result<std::vector<MigrationEntry>> migrations(const MigrationFilter& filter = {});
   // The open migrations that have `host` at either end.
-  // A prepared copy holds no VM, so nobody has to wait for one.
-  Result<std::vector<MigrationEntry>> open_migrations_of(const std::string& host,
-                                                         bool with_prepared = false);
+  Result<std::vector<MigrationEntry>> open_migrations_of(const std::string& host);
   Result<std::vector<std::string>> open_ids_of(const std::string& host);  // Without reading them.
   // Gives up this host's claim on the migrations that were closed before then, except for those
   // that it is still `attending`. A migration is forgotten once both of its hosts have done so.

@@ -128,7 +128,6 @@ def test_prometheus_follows_a_roll(cluster, fleet, web, tmp_path):
 def test_every_metric_is_well_formed_and_documented(cluster, http, web):
     cluster.add_host("c", flags=("--label", "site=lima"))
     cluster.cli("fleet", "roll", "--selector", "site=lima")
-    cluster.cli("drain", "a", "--prepare", "--to", "c", "--bandwidth", "1gbit")
     cluster.begin_slow_drain()
     served = set()
     member = free_address()

@@ -67,7 +67,6 @@ constexpr const char* kRarePaths[] = {
     "a source was switched off as soon as its drain had committed",
     "a stale list was overtaken",
     "a template was linked",
-    "a drain took a prepared copy",
     "a word ended a quarantine",
     "an abort kept the rounds before it",
     "an abort won after leave was given",

@@ -55,9 +55,8 @@ void Chaos::ambush(uint32_t most) {
   if (restores_) world_.restores.take_snapshot();
   const google::protobuf::OneofDescriptor& kinds =
       *wire::Header::descriptor()->FindOneofByName("kind");
-  const int of_a_drain = wire::Header::descriptor()->FindFieldByName("feed")->index_in_oneof();
   for (uint32_t count = dice_.between(0, most); count > 0; --count) {
-    const int any = kinds.field(dice_.between(0, of_a_drain - 1))->number();
+    const int any = kinds.field(dice_.between(0, kinds.field_count() - 1))->number();
     const Kind kind =
         dice_.one_of({static_cast<Kind>(any), static_cast<Kind>(any), Kind::kLeave,
                       dice_.one_of({Kind::kHeartbeat, Kind::kHandover, Kind::kApplied})});

@@ -7,7 +7,6 @@
 
 #include "hypervisor/recount.h"
 #include "migration/protocol/timing.h"
-#include "sim/prepared.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -329,8 +328,7 @@ std::string Deadlines::find_leftovers(Machine& machine) {
   // Its pins on a template that is held would show in no count.
   if (hypervisor.has_reclaimables()) return "an inbound migration";
   if (hypervisor.dismantling()) return "the frames of guests that are gone";
-  if (store.used() > Recount::of(hypervisor).mapped + prepared_frames(machine))
-    return "frames that nothing maps";
+  if (store.used() > Recount::of(hypervisor).mapped) return "frames that nothing maps";
   if (real_frames(store.arena()) > store.used()) return "memory behind free frames";
   return "";
 }

@@ -321,10 +321,9 @@ Result<std::shared_ptr<Carrier>> Network::dial(Process& agent, const std::string
     return true;
   };
   if (!cross(there)) return silence();
-  Circuit& circuit = circuits_.emplace_back(scheduler_, hello.prepare() ? no_taps_ : taps, hello,
-                                            Circuit::Side{hello.source(), &agent, &there},
-                                            Circuit::Side{host, listener.agent, &back},
-                                            hello.prepare() ? 1 : bulk_streams);
+  Circuit& circuit =
+      circuits_.emplace_back(scheduler_, taps, hello, Circuit::Side{hello.source(), &agent, &there},
+                             Circuit::Side{host, listener.agent, &back}, bulk_streams);
   if (mishap(0.1)) {  // The dial fails, and its Hello arrives later.
     circuit.source_end().close();
     scheduler_.spawn(*listener.agent, "greeter", [this, &circuit, listener, hello] {

@@ -175,7 +175,6 @@ class Network {
   Scheduler& scheduler_;
   std::map<std::pair<std::string, std::string>, Wire> wires_;
   std::map<std::string, Listener> listeners_;
-  const std::list<Tap*> no_taps_;  // See prepared.h.
   std::deque<Circuit> circuits_;
 };
 

@@ -88,8 +88,6 @@ void Oracle::sent(const Crossing& crossing) {
   move.accepted |= header.has_accept() || header.resumed().has_accept();
   if (header.has_accept()) {
     move.link = world_.network.circuit_of(move.id);
-    if (header.accept().capacity().prepared_frames() > 0)
-      chronicle.reach("a drain took a prepared copy");
     if (header.accept().capacity().linked_frames() > 0) chronicle.reach("a template was linked");
   }
   if (header.has_map() && header.map().first_page() > 0) chronicle.reach("a map came in slices");

@@ -71,7 +71,7 @@ void Reports::inspect_agents() {
   for (Machine& machine : world_.machines) {
     if (!machine.agent().serving()) continue;
     for (const api::Migration& status : machine.agent().migrations().history().latest) {
-      if (status.source() == Liar::kName || status.prepares()) continue;
+      if (status.source() == Liar::kName) continue;
       hear(world_.oracle.move(status.id()),
            status.source() == machine.name() ? "the source" : "the destination", status);
     }

@@ -7,7 +7,6 @@
 #include "sim/commands.h"
 #include "sim/ending.h"
 #include "sim/liar.h"
-#include "sim/prepared.h"
 
 namespace caravan::sim {
 namespace {
@@ -38,9 +37,8 @@ class Story {
     over_ = true;
     CHECK(world_.await([&] { return actors_ == 0; }, kForever, 20ms));
     liar_.clean_up();
-    if (prepares_) end_prepared(world_);
     check_ending(world_);
-    if (!chaos_.struck() && !taken_away_ && !troubled_ &&
+    if (!chaos_.struck() && !taken_away_ &&
         world_.chronicle.paths().contains("a lost link ended a migration")) {
       world_.chronicle.violation("a link was given up with no fault");
     }
@@ -241,30 +239,6 @@ class Story {
     return frames.size();
   }
 
-  // Now and then the copy is on another host than the VMs will go to.
-  bool prepare_for(Machine& source, Machine& destination) {
-    Machine& holder = dice_.chance(0.85) ? destination : any_machine();
-    const uint64_t limit = dice_.chance(0.5) ? static_cast<uint64_t>(dice_.scale(1e6, 50e6)) : 0;
-    const Result<std::string> id = prepare(source, holder, {}, limit);
-    if (!id.ok()) return false;
-    const auto settled = [&] { return status_of(source, *id).state() > api::Migration::COPYING; };
-    for (uint32_t events = dice_.between(0, 3);; --events) {
-      if (dice_.chance(0.8)) world_.await(settled, 3s, 20ms);
-      world_.scheduler.sleep(dice_.scale(100us, 500ms));
-      if (events == 0) return true;
-      const Names vms = idle_vms(source);
-      const uint32_t event = dice_.between(0, 4);
-      if (event < 2) {
-        add_set(source);
-      } else if (event == 2 && vms.size() > 1) {
-        remove(source, dice_.pick(vms)).IgnoreError();
-      } else {
-        troubled_ = true;
-        trouble_prepared(source, holder);
-      }
-    }
-  }
-
   void start_move() {
     std::vector<Machine*> sources;
     for (Machine& machine : world_.machines) {
@@ -277,8 +251,7 @@ class Story {
     if (dice_.chance(0.95))
       CHECK(world_.etcd.truth().uncordon(destination->name()).ok() || world_.etcd.restored());
 
-    const bool prepared = prepares_ && prepare_for(source, *destination);
-    const bool drain = dice_.chance(prepared ? 0.8 : 0.5);
+    const bool drain = dice_.chance(0.5);
     Names named = idle_vms(source);
     const double staying = crowded_ ? 0.02 : 0.22;
     std::erase_if(named, [&](const auto&) { return dice_.chance(drain ? 1 - staying : staying); });
@@ -311,8 +284,6 @@ class Story {
   const bool crowded_ = dice_.chance(0.02);
   // By a die of its own, so that the other seeds tell the stories that they always have.
   const bool has_deadlines_ = Dice(Dice(dice_).bits()).chance(0.15);
-  const bool prepares_ = Dice(~Dice(dice_).bits()).chance(0.15);
-  bool troubled_ = false;
   bool taken_away_ = false;
   std::vector<Image> images_;
   uint32_t sets_ = 0;

@@ -6,7 +6,6 @@
 
 #include "agent/daemon/real_guests.h"
 #include "agent/host/quarantine.h"
-#include "migration/prepared/store.h"
 
 namespace caravan {
 namespace {
@@ -85,9 +84,6 @@ api::Host describe_host(const Host& host) {
     description.set_frames_used(store.used());
     description.set_frames_reserved(store.reserved());
     description.set_frames_peak(store.peak());
-    for (const auto& [source, copy] : host.prepared) {
-      if (copy->frames() > 0) (*description.mutable_prepared_frames())[source] = copy->frames();
-    }
   }
   description.set_store_path(
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));

@@ -58,12 +58,6 @@ void EventLog::note(Deed deed, const std::string& who) {
 
 // The source has the full account. But one that has died tells nobody of an abort.
 void EventLog::note_ending(const api::Migration& status) {
-  if (status.prepares()) {
-    return note({.action = "prepared-copy-ended",
-                 .what = status.reason(),
-                 .migration = status.id(),
-                 .hosts = {status.destination()}});
-  }
   const bool is_source = status.source() == host_;
   if (!is_source && status.state() == api::Migration::COMMITTED) return;
   const int moved = with_only_arrived(status).committed_vms_size();

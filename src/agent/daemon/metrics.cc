@@ -99,20 +99,6 @@ void add_progress(Scrape& scrape, const api::Migration& status) {
   }
 }
 
-// It may stand for hours, so alerts on migrations that make no progress must not see it.
-void add_prepared(Scrape& scrape, const api::Migration& status) {
-  const Labels labels = {{"migration", status.id()}, {"destination", status.destination()}};
-  scrape.gauge("prepared", "Whether the host's prepared copy is whole, and kept in step.",
-               status.state() == api::Migration::PREPARED ? 1 : 0, labels);
-  scrape.gauge("prepared_lag_bytes", "What the prepared copy lacks.", status.remaining_bytes(),
-               labels);
-  scrape.counter("prepared_sent_bytes_total", "What has been sent for the prepared copy.",
-                 status.wire_bytes(), labels);
-  if (status.seconds_left() == 0) return;
-  scrape.gauge("prepared_drain_seconds", "How long a drain would take if it were ordered now.",
-               status.seconds_left(), labels);
-}
-
 void add_migrations(Scrape& scrape, const std::string& host, const Migrations::History& history) {
   add_direction(scrape, "source", history.outbound);
   add_direction(scrape, "destination", history.inbound);
@@ -120,8 +106,7 @@ void add_migrations(Scrape& scrape, const std::string& host, const Migrations::H
   uint64_t in_doubt = 0;
   for (const api::Migration& status : history.latest) {
     if (status.in_doubt()) ++in_doubt;
-    if (status.source() == host && !is_final(status))
-      (status.prepares() ? add_prepared : add_progress)(scrape, status);
+    if (status.source() == host && !is_final(status)) add_progress(scrape, status);
   }
   scrape.gauge("migrations_in_doubt", "Migrations that wait for etcd to say how they end.",
                in_doubt);

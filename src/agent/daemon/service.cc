@@ -425,9 +425,7 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
     return request->options().dry_run() ? after_dry_runs(*host_, *migrations_, start) : start();
   });
   return record(context,
-                {request->options().prepare()                            ? "prepare"
-                 : request->drain() || request->options().has_deadline() ? "drain"
-                                                                         : "migrate",
+                {request->drain() || request->options().has_deadline() ? "drain" : "migrate",
                  summary(*request, *reply),
                  reply->id(),
                  {request->destination()}},
@@ -437,9 +435,9 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
 grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
                                      Writer<api::Migration>* writer) {
   return serve(context, [&]() -> Status {
-    ASSIGN_OR_RETURN(const auto board, migrations_->board_of(request->name()));
-    api::Migration status = board->status();
-    while (!is_final(status) && writer->Write(status)) status = board->next_status(status);
+    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
+    api::Migration status = outbound->status();
+    while (!is_final(status) && writer->Write(status)) status = outbound->next_status(status);
     if (!is_final(status)) return ok();
     writer->Write(status);
     return ok();

@@ -17,7 +17,6 @@
 
 namespace caravan {
 
-class PreparedStore;
 class Reconciler;
 
 class VmDisks;
@@ -44,9 +43,6 @@ struct Host {
   uint32_t vms_lost GUARDED_BY(host_lock) = 0;       // etcd gives them to it, and it has no copy.
   std::set<uint64_t> ended GUARDED_BY(host_lock);    // Deleted VMs whose tombstones can go, by uid.
   Reconciler* reconciler = nullptr;                  // From before it takes commands.
-
-  // Other hosts' prepared copies, by their names.
-  std::multimap<std::string, std::shared_ptr<PreparedStore>> prepared GUARDED_BY(host_lock);
 
   FrameStore& frame_store = hypervisor.store();  // It has a lock of its own.
   std::unique_ptr<Workers> workers = std::make_unique<Workers>(platform, lock);

@@ -106,9 +106,6 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
     const Locked locked(host_.lock);
     if (const Status stays = check_no_deadline(host_); !stays.ok())
       ticket.refusal = message_of(stays);
-    for (const auto& [source, copy] : host_.prepared) {
-      if (source == source_ && copy->copy() != 0) ticket.prepared = copy;
-    }
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
     if (ending && ending->last_word) encode(*ending->last_word, destination_->send());
     if (dead && !dead->empty())

@@ -67,7 +67,6 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   api::Migration status = describe_new(host_, request, operator_name);
 
   Locked locked(host_.lock);
-  if (request.options().prepare()) return preparations_.start(request, std::move(status));
   note_deadline(host_, request.options());
   if (!request.options().dry_run()) end_dry_runs(request, status.id());
   ASSIGN_OR_RETURN(Group group, choose_group(request));
@@ -84,15 +83,11 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   if (request.destination().empty())
     return invalid("{} has VMs to move, so name a destination", host_.name());
   for (const auto& vm : group) status.add_vms(vm->name());
-  const std::shared_ptr<Feeder> prepared = preparations_.offer_to(request, group);
   const auto outbound = std::make_shared<Outbound>(
       host_,
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
-                    destination.record.incarnation(), host_.platform.planner_maker(), setting,
-                    prepared},
+                    destination.record.incarnation(), host_.platform.planner_maker(), setting},
       group, request.drain());
-  outbound->on_end = [this, had_copy = prepared != nullptr](const api::Migration& last)
-                         REQUIRES(host_lock) { preparations_.hear_of_end(last, had_copy); };
   launch(outbound, [outbound, destination, provisos] { outbound->run(destination, provisos); });
   return outbound->status();
 }
@@ -159,8 +154,6 @@ Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry
   if (dry_run) return status;
   RETURN_IF_ERROR(host_.registry.cordon(status.started_by()));
   RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
-  const Locked locked(host_.lock);
-  preparations_.hear_of_end(status, /*had_copy=*/false);
   return status;
 }
 
@@ -213,7 +206,6 @@ Migrations::History Migrations::history() const {
   for (const auto& inbound : inbound_) {
     if (const auto status = inbound->status()) history.add(*status, host_.name());
   }
-  for (const auto& copy : preparations_.own()) history.latest.push_back(copy->board().status());
   // A destination's own verdict gives way to etcd's account at the end, and a counter cannot fall.
   history.inbound.by_state = past_.inbound.by_state;
   history.inbound.vms_committed = past_.inbound.vms_committed;
@@ -232,9 +224,6 @@ std::vector<std::string> Migrations::attended() const {
   for (const auto& [id, outbound] : outbound_) {
     if (std::ranges::count(ended_, id) == 0) ids.push_back(id);
   }
-  for (const auto& copy : preparations_.own()) {
-    if (!is_final(copy->board().state())) ids.push_back(copy->record().status().id());
-  }
   return ids;
 }
 
@@ -244,36 +233,8 @@ Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const 
   return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host_.name(), id);
 }
 
-Result<std::shared_ptr<const StatusBoard>> Migrations::board_of(const std::string& id) const {
-  if (const std::shared_ptr<Preparation> copy = preparations_.find(id))
-    return std::shared_ptr<const StatusBoard>(copy, &copy->board());
-  ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(id));
-  return std::shared_ptr<const StatusBoard>(outbound, &outbound->board());
-}
-
-bool Migrations::sending() const {
-  const MutexLock lock(mutex_);
-  return std::ranges::any_of(outbound_, [](const auto& each) {
-    return each.second->board().state() <= api::Migration::AUDITING;
-  });
-}
-
-std::optional<Result<api::Migration>> Migrations::steer_prepared(
-    const std::string& id, const std::function<void(Preparation&)>& change) const {
-  const std::shared_ptr<Preparation> copy = preparations_.find(id);
-  if (!copy) return std::nullopt;
-  const Locked locked(host_.lock);
-  if (copy->ended()) return error(Code::kFailedPrecondition, "migration {} has ended", id);
-  change(*copy);
-  return copy->board().status();
-}
-
 // After a restart its rounds are taken up on their own.
 Result<api::Migration> Migrations::cancel(const std::string& id, const std::string& reason) {
-  const auto change = [&](Preparation& copy) REQUIRES(host_lock) {
-    copy.end(api::Migration::ABORTED, tidy_text(reason));
-  };
-  if (const auto status = steer_prepared(id, change)) return *status;
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> whole, find(id));
   whole->cancel(reason);
   MutexLock lock(mutex_);
@@ -287,16 +248,11 @@ Result<api::Migration> Migrations::cancel(const std::string& id, const std::stri
 
 Result<api::Migration> Migrations::pause(const std::string& id,
                                          const std::string& operator_name) const {
-  const auto change = [&](Preparation& copy)
-                          REQUIRES(host_lock) { copy.pause(tidy_text(operator_name)); };
-  if (const auto status = steer_prepared(id, change)) return *status;
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(id));
   return outbound->steer([&](Source& source) { source.pause(tidy_text(operator_name)); });
 }
 
 Result<api::Migration> Migrations::resume(const std::string& id) const {
-  const auto change = [&](Preparation& copy) REQUIRES(host_lock) { copy.pause(std::nullopt); };
-  if (const auto status = steer_prepared(id, change)) return *status;
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(id));
   return outbound->steer(&Source::resume);
 }
@@ -310,12 +266,6 @@ Result<api::Migration> Migrations::set(const api::SetMigrationRequest& request) 
   options.set_commit_each(true);
   if (request.has_deadline()) *options.mutable_deadline() = request.deadline();
   RETURN_IF_ERROR(check_options(options));
-  if (preparations_.find(request.id()) && (request.max_stall_us() > 0 || request.has_deadline()))
-    return invalid("a prepared copy stops no VM, and takes only --bandwidth");
-  const auto change = [&](Preparation& copy) REQUIRES(host_lock) {
-    copy.set_bandwidth(request.bandwidth_bits_per_s());
-  };
-  if (const auto status = steer_prepared(request.id(), change)) return *status;
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(request.id()));
   return outbound->steer([&](Source& source) REQUIRES(host_lock) {
     note_deadline(host_, options);
@@ -363,7 +313,6 @@ void Migrations::cancel_all(const std::string& reason) {
 }
 
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
-  if (hello.prepare()) return preparations_.receive(hello, link);
   {
     const MutexLock lock(mutex_);
     for (const auto& inbound : inbound_) {

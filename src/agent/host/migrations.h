@@ -11,7 +11,6 @@
 #include "agent/host/inbound.h"
 #include "agent/host/migration_totals.h"
 #include "agent/host/outbound.h"
-#include "agent/host/preparations.h"
 #include "base/mutex.h"
 
 namespace caravan {
@@ -39,7 +38,6 @@ class Migrations {
                                const std::string& operator_name);
   // One from this host that is under way, or that ended lately. The host's lock may be held.
   Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
-  Result<std::shared_ptr<const StatusBoard>> board_of(const std::string& id) const;
   Result<api::Migration> pause(const std::string& id, const std::string& operator_name) const;
   Result<api::Migration> resume(const std::string& id) const;
   Result<api::Migration> set(const api::SetMigrationRequest& request) const;
@@ -70,10 +68,6 @@ class Migrations {
   void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
   void remember(const api::Migration& status) REQUIRES(mutex_);
   void take_up(std::vector<MigrationEntry> entries) REQUIRES(host_lock);
-  bool sending() const;
-  // Changes the course of a prepared copy, if that is what the id names.
-  std::optional<Result<api::Migration>> steer_prepared(
-      const std::string& id, const std::function<void(Preparation&)>& change) const;
 
   Host& host_;
   const Listener on_ending_;
@@ -91,10 +85,6 @@ class Migrations {
   };
   std::deque<LastWord> last_words_ GUARDED_BY(mutex_);
   History past_ GUARDED_BY(mutex_);
-  Preparations preparations_{host_, [this] { return sending(); },
-                             [this](const api::Migration& status) {
-                               if (on_ending_) on_ending_(status);
-                             }};
 };
 
 }  // namespace caravan

@@ -66,10 +66,6 @@ Status Migrations::recover() {
 
 // A source takes up each round on its own, since guests that have no leave must not wait for it.
 void Migrations::take_up(std::vector<MigrationEntry> entries) {
-  std::erase_if(entries, [&](const MigrationEntry& entry) REQUIRES(host_lock) {
-    if (entry.record.status().prepares()) preparations_.take_up(entry);
-    return entry.record.status().prepares();
-  });
   std::set<std::string> forgotten;
   for (const MigrationEntry& entry : entries) {
     const std::string& id = entry.record.status().id();

@@ -280,7 +280,6 @@ void Outbound::publish() {
     leave_unconfirmed(status);
     unheard_end_ = status;
   }
-  if (source_->finished()) on_end(status);
   board_.post(std::move(status));
 }
 

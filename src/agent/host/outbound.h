@@ -26,12 +26,9 @@ class Outbound {
   Outbound(Host& host, const MigrationEntry& entry) REQUIRES(host_lock);
   void settle();
 
-  // Is told of the final status, with the lock, before anybody else.
-  std::function<void(const api::Migration&)> on_end = [](const api::Migration&) {};
-
   bool dry_run() const { return options_.dry_run(); }
-  const StatusBoard& board() const { return board_; }
   api::Migration status() const { return board_.status(); }
+  api::Migration next_status(const api::Migration& seen) const { return board_.next_status(seen); }
 
   void cancel(const std::string& reason);
   // Quarantines the copies that are kept only until a silent destination gives its word.

@@ -126,7 +126,6 @@ std::optional<std::vector<FrameId>> pin_pages(Host& host, const TemplateIdentity
                                               std::span<const std::byte> pages, Pins& frames) {
   Reservation unreserved(host.store());
   std::vector<FrameId> to_fill(pages.size() / kPageBytes);
-  host.hypervisor.expend_for(to_fill.size());
   for (size_t i = 0; i < to_fill.size(); ++i) {
     const std::optional<FrameId> fresh =
         pin_page(host, known, pages.subspan(i * kPageBytes, kPageBytes), frames, unreserved);

@@ -115,7 +115,6 @@ class VmBatch {
         host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) REQUIRES(host_lock) {
           template_name_ = parent.provenance().template_name.str();
           GuestMemory& memory = parent.memory();
-          if (MemoryWatcher* const watcher = parent.instance().memory().watcher) watcher->forking();
           memory.settle();
           RETURN_IF_ERROR(check_sharable(memory, "VM " + parent.name()));
           Instant lapses_at = prolong_stop(host_, parent);
@@ -147,7 +146,6 @@ class VmBatch {
     const GuestMemory& origin = vms_.front()->memory();
     const Arena& arena = host_.store().arena();
     Reservation reservation(host_.store());
-    host_.hypervisor.expend_for(wanted.frames());
     if (!reservation.grow_to(wanted.frames()))
       return host_.out_of_memory("the merged pages", wanted.frames());
     Pins pool(host_.store());

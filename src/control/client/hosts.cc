@@ -80,15 +80,8 @@ Result<api::Host> show_host(const Client& client, const std::string& name) {
   return ask_agent(client, as_published(entry));
 }
 
-uint64_t frames_taken(const api::Host& host) {
-  uint64_t frames = host.frames_used() + host.frames_reserved();
-  for (const auto& [source, prepared] : host.prepared_frames())
-    frames -= std::min(frames, prepared);
-  return frames;
-}
-
 uint64_t free_bytes(const api::Host& host) {
-  const uint64_t taken = frames_taken(host) * kPageBytes;
+  const uint64_t taken = (host.frames_used() + host.frames_reserved()) * kPageBytes;
   return host.memory_cap_bytes() - std::min(taken, host.memory_cap_bytes());
 }
 

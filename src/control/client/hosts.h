@@ -35,6 +35,5 @@ api::Host ask_agent(const Client& client, const api::Host& host);
 
 // What is neither used nor reserved.
 uint64_t free_bytes(const api::Host& host);
-uint64_t frames_taken(const api::Host& host);  // Those of prepared copies give way, and are not.
 
 }  // namespace caravan

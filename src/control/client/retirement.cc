@@ -72,7 +72,7 @@ std::vector<records::Vm> entrusted_to(const std::string& host, const MigrationEn
 Status add_migration(const Client& client, const std::string& name, const MigrationEntry& entry,
                      Estate& estate) {
   const api::Migration& status = entry.record.status();
-  if (entry.is_over_without_source() || status.prepares()) {
+  if (entry.is_over_without_source()) {
     estate.to_close.push_back(status.id());
     return ok();
   }
@@ -107,7 +107,7 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
 Result<Estate> estate_of(const Client& client, const std::string& name) {
   Registry& registry = client.registry();
   Estate estate;
-  ASSIGN_OR_RETURN(const auto open, registry.open_migrations_of(name, /*with_prepared=*/true));
+  ASSIGN_OR_RETURN(const auto open, registry.open_migrations_of(name));
   for (const MigrationEntry& entry : open)
     RETURN_IF_ERROR(add_migration(client, name, entry, estate));
 

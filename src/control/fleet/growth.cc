@@ -35,7 +35,7 @@ Headroom Headroom::with(uint64_t need_bytes, uint64_t unshared_bytes) const {
 
 // A template that the host holds keeps its frames, however many of them the VMs split.
 Headroom headroom_of(const api::Host& host, uint64_t need_bytes, uint64_t unshared_bytes) {
-  uint64_t vm_frames = frames_taken(host);
+  uint64_t vm_frames = host.frames_used() + host.frames_reserved();
   for (const api::Template& image : host.templates()) {
     if (image.held()) vm_frames = less(vm_frames, image.frames());
   }

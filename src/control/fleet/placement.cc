@@ -113,7 +113,6 @@ Rating rate(const api::Census& group, const api::Host& host, const std::string& 
   const bool usable = check_same_api(host.name(), host.version()).ok();
   return {usable ? host.state() : api::Host::UNREACHABLE,
           shortfall,
-          !host.prepared_frames().contains(source),
           headroom_with(group, host).risk(),
           need,
           host.frames_reserved() > 0,

@@ -17,7 +17,6 @@
 #include "control/fleet/fleet_view.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/host_task.h"
-#include "control/fleet/roll_preparer.h"
 #include "control/fleet/roll_store.h"
 #include "control/fleet/schedule.h"
 #include "control/fleet/stocking.h"
@@ -79,7 +78,6 @@ class Runner {
       more = stepped.value_or(true);
       if (!more) ended_.close();
     }
-    if (is_over(stored_.roll)) preparer_.finish(stored_.roll);
     return ok();
   }
 
@@ -141,7 +139,6 @@ class Runner {
         start_task(host, emptied.contains(host.name()), fresh.contains(host.name()));
     }
     stocker_.stock_waiting_spares(roll, view_.rules);
-    preparer_.follow(roll, view_.fleet, view_.rules);
     return !is_over(roll);
   }
 
@@ -362,7 +359,6 @@ class Runner {
   const std::string plan_ = plan_of(options_.roll);
   bool in_charge_ = false;
   StoredRoll stored_{options_.roll};
-  RollPreparer preparer_{client_, options_.log};
   FleetView view_{client_};
   Stocker stocker_{client_, view_.fleet, options_.log};
 

@@ -59,10 +59,7 @@ uint32_t ArenaMemory::count_present(PageNumber first, uint32_t most) const {
 }
 
 void ArenaMemory::harvest(absl::FunctionRef<void(PageNumber)> visit) {
-  region_.dirty_log().harvest([&](PageNumber page) {
-    if (watcher != nullptr) watcher->written(page);
-    visit(page);
-  });
+  region_.dirty_log().harvest(visit);
 }
 
 std::unique_ptr<PageReader> ArenaMemory::read(std::span<const PageNumber> pages) const {

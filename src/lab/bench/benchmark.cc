@@ -86,11 +86,6 @@ class Trial {
     std::this_thread::sleep_for(rest_time(testbed_.options().scale));
     ASSIGN_OR_RETURN(const StepCounts rest_end, count_steps(testbed_));
 
-    std::pair<StepCounts, StepCounts> in_step;
-    if (testbed_.options().prepare) {
-      ASSIGN_OR_RETURN(in_step, prepare());
-    }
-
     observer_.on_stage("Draining");
     RETURN_IF_ERROR(read_hosts(&HostFigures::before));
     footprint_measured_at_ = Clock::now();
@@ -105,8 +100,6 @@ class Trial {
                                          : clients_.finish(kClientPatience));
     if (result_.survival) result_.note(judge_survival());
     result_.at_rest = experience(rest_begin, rest_end, 0s);
-    if (result_.prepared)
-      result_.prepared->while_in_step = experience(in_step.first, in_step.second, 0s);
     result_.in_drain = experience(drain_begin, drain_end, kAftermath);
 
     observer_.on_stage("Verifying");
@@ -122,18 +115,6 @@ class Trial {
       ASSIGN_OR_RETURN(result_.hosts[i].*when, testbed_.hosts()[i].agent.get_host());
     }
     return ok();
-  }
-
-  Result<std::pair<StepCounts, StepCounts>> prepare() {
-    observer_.on_stage("Preparing");
-    PreparedFigures& figures = result_.prepared.emplace();
-    ASSIGN_OR_RETURN(figures.first_copy,
-                     make_first_copy(testbed_, drain_request(testbed_), observer_.on_status));
-    ASSIGN_OR_RETURN(const StepCounts begin, count_steps(testbed_));
-    ASSIGN_OR_RETURN(figures.in_step,
-                     keep_in_step(testbed_, figures.first_copy, observer_.on_status));
-    ASSIGN_OR_RETURN(const StepCounts end, count_steps(testbed_));
-    return std::pair(begin, end);
   }
 
   Status drain_in_weather() {

@@ -14,19 +14,12 @@ namespace caravan {
 // A client that is beside one host reaches the other over the link between them.
 enum class ClientPlace { kApart, kSource, kDestination };
 
-// For a drain that finishes a prepared copy.
-struct Preparing {
-  uint64_t bandwidth_bits_per_s = 0;
-  std::optional<Duration> stands_for;  // By default, half as long as the first copy took.
-};
-
 // Paths other than `scratch` may be empty.
 struct BenchOptions {
   Scenario scenario;  // With its scale, seed and link settled.
   double scale = 1;
   std::filesystem::path content_file;
   api::MigrationOptions migration;
-  std::optional<Preparing> prepare;
   Duration etcd_round_trip{};
   std::vector<Spell> weather;
   ClientPlace clients = ClientPlace::kApart;

@@ -9,7 +9,6 @@
 #include "lab/bench/drain_meter.h"
 #include "lab/bench/page_maps.h"
 #include "lab/bench/power_cut.h"
-#include "lab/bench/prepared_copy.h"
 #include "lab/bench/weather_maker.h"
 #include "lab/bench/work_kept.h"
 #include "proto/model.pb.h"
@@ -26,13 +25,6 @@ struct HostFigures {
   AgentUsage usage;
   api::Host before;  // As the drain starts.
   api::Host after;   // Once all is verified.
-};
-
-// All that came before the order, and that the drain's own figures leave out.
-struct PreparedFigures {
-  Stretch first_copy;
-  Stretch in_step;
-  Experience while_in_step;
 };
 
 struct BenchResult {
@@ -55,7 +47,6 @@ struct BenchResult {
   std::array<HostFigures, 2> hosts;  // By Testbed::kSource and kDestination.
 
   std::optional<Survival> survival;  // Under a deadline.
-  std::optional<PreparedFigures> prepared;
 
   uint64_t pages_checked = 0;
   Duration verification_time{};

@@ -38,7 +38,7 @@ uint64_t Receiver::table_entries(const wire::Offer& offer) {
 }
 
 Status Receiver::validate(const wire::Offer& offer, Hypervisor& host) {
-  if ((offer.guests().empty() && !offer.dry_run()) || offer.guests_size() > Group::kMaxGuests) {
+  if (offer.guests().empty() || offer.guests_size() > Group::kMaxGuests) {
     return protocol_error("a group of {} VMs", offer.guests_size());
   }
   for (const wire::Offer::Guest& guest : offer.guests()) {
@@ -122,14 +122,6 @@ wire::Accept Receiver::link() {
   return accept;
 }
 
-bool Receiver::link(ShareId share, FrameId frame) {
-  if (raw(share) >= to_place_.size() || !to_place_.erase(raw(share))) return false;
-  pins_.add(frame);
-  shares_[share] = store_.identity(frame);
-  arrived_shares_.insert(raw(share));
-  return true;
-}
-
 bool Receiver::mapped_by_kernel() const {
   return std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
 }
@@ -206,12 +198,6 @@ Status Receiver::install(const wire::Map& map) {
   if (!state.mapped_slices.insert(first / kSliceEntries)) return out_of_place();
   // The shares stay pinned until every slice is mapped, or every guest is finished.
   if (state.finished) return ok();
-  if (!map.kept().empty()) {
-    if (!adopt) return protocol_error("a map names a prepared copy that is not here");
-    ASSIGN_OR_RETURN(const std::vector<PageNumber> kept,
-                     adopt(map, group_[guest]->instance().memory(), private_pages));
-    for (const PageNumber page : kept) state.stamps[page] = map.stamp();
-  }
   memory.map(PageNumber{first}, frames);
   RETURN_IF_ERROR(memory.forget(private_pages, reservation_));
   pages_to_map_ -= count;

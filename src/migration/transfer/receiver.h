@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <deque>
-#include <functional>
 #include <set>
 #include <span>
 #include <string>
@@ -42,12 +41,6 @@ class Receiver {
 
   // Finds the template frames that are here already. It yields.
   wire::Accept link();
-  // Then a prepared copy may give it frames: to a share, unless that has one, and to private pages
-  // as each Map comes. `adopt` takes those out of the list, and returns them.
-  bool link(ShareId share, FrameId frame) REQUIRES(frames_lock);
-  std::function<Result<std::vector<PageNumber>>(const wire::Map&, GuestMemory&,
-                                                std::vector<PageNumber>&)>
-      adopt;
   // Then this says whether the host could run the guests on the frames that they would get. It
   // releases the lock.
   Status check_guests();

@@ -128,8 +128,6 @@ Result<Bitmap> Sender::shares_to_send(const wire::Accept& accept) const {
       if (get_bit(accept.linked(i), page)) unsent.erase(templates[i].first_share() + page);
     }
   }
-  for (auto share = landed_shares_.next(0); share; share = landed_shares_.next(*share + 1))
-    unsent.erase(*share);
   return unsent;
 }
 

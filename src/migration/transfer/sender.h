@@ -79,10 +79,6 @@ class Sender {
   int64_t guests_to_survey() const { return std::ssize(group_) - surveyed_; }
   int64_t maps_left() const { return std::ssize(maps_); }
   void describe(wire::Offer& offer) const;
-  // Before `accept`, for what a prepared copy has.
-  const ShareMap& shares() const { return shares_; }
-  void count_as_landed(Bitmap shares) { landed_shares_ = std::move(shares); }
-  void count_as_landed(GuestIndex guest, PageNumber page) { backlogs_[guest].erase(page); }
   Status accept(const wire::Accept& accept);  // It releases the lock.
   // Then, for guests that go in turns: has `choose` put them in order, with the lock released.
   using Order = std::vector<GuestIndex>;
@@ -150,7 +146,6 @@ class Sender {
   PerGuest<uint32_t> disk_pages_;
 
   ShareMap shares_;
-  Bitmap landed_shares_;
   Bitmap unsent_shares_;
   uint32_t share_cursor_ = 0;
   ShareTurns mapped_;  // Until it has an order, and becomes `turns_`.

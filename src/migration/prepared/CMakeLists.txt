@@ -1,1 +1,0 @@
-caravan_library(prepared USES caravan::transfer)

@@ -9,7 +9,6 @@
 #include "cli/migration_flags.h"
 #include "cli/progress.h"
 #include "cli/scenario_flags.h"
-#include "control/client/labels.h"
 #include "control/client/migrations.h"
 #include "lab/bench/benchmark.h"
 #include "lab/bench/reaper.h"
@@ -24,7 +23,6 @@ constexpr uint64_t kFreshSeeds = 1'000'000'000;  // Short to type, and exact in 
 struct BenchFlags {
   ScenarioFlags scenario;
   BenchOptions options;
-  std::map<std::string, std::string> priorities;  // Of VMs, or of whole sets.
   // These four override the scenario's link.
   std::optional<double> mbit;
   std::optional<Duration> round_trip;
@@ -42,24 +40,6 @@ Result<Scenario> scenario_for(const BenchFlags& flags) {
   link.reorder_percent = flags.reorder_percent.value_or(link.reorder_percent);
   if (flags.round_trip) link.rtt_ms = to_milliseconds(*flags.round_trip);
   return scenario;
-}
-
-// A VM's own name sorts after its set's, and so has the last word.
-Status set_priorities(const BenchFlags& flags, BenchOptions& options) {
-  for (const auto& [name, text] : flags.priorities) {
-    ASSIGN_OR_RETURN(const int64_t priority, priority_of({{"priority", text}}));
-    bool known = false;
-    for (const GuestSet& set : options.scenario.sets) {
-      for (uint32_t index = 0; index < set.count; ++index) {
-        if (name != set.name && name != set.guest_name(index)) continue;
-        (*options.migration.mutable_deadline()->mutable_priorities())[set.guest_name(index)] =
-            priority;
-        known = true;
-      }
-    }
-    if (!known) return invalid("--priority: the scenario has no VM or set named '{}'", name);
-  }
-  return ok();
 }
 
 // Makes the folders, and returns in a process whose leavings will be cleared away.
@@ -84,7 +64,6 @@ Result<Report> bench(const Program& program, const BenchFlags& flags) {
   options.scale = flags.scenario.options.scale;
   options.content_file = flags.scenario.content_file;
   options.insecure = program.given_settings().insecure;
-  RETURN_IF_ERROR(set_priorities(flags, options));
   RETURN_IF_ERROR(check_feasible(options));
   RETURN_IF_ERROR(move_in(options));
 
@@ -163,11 +142,6 @@ void add_bench_command(Program& program) {
   add_scenario_flags(command, flags.scenario);
   command.get_option("--seed")->description("Default: a fresh one");
   add_migration_flags(command, flags.options.migration);
-  add_deadline_flag(command, flags.options.migration,
-                    "Give the drain this deadline, and kill the source at it");
-  add_labels(command, "--priority", flags.priorities,
-             "Of a VM or a set under --deadline, as in db=10");
-  command.get_option("--priority")->needs("--deadline");
   add_network_flags(command, flags);
   // This tests a source that is nearly full, and has no gain to measure. It is off because it
   // starves the VMs: with 32 MiB free the worst kept 17% of its work (journal/figures.md). Turn it

@@ -43,29 +43,6 @@ Json json_of(const Neighbours& neighbours) {
             {"answered", pings.answered}}}};
 }
 
-Json json_of(const Survival& survival) {
-  return {{"source_killed", survival.source_killed},
-          {"forecast_seconds",
-           survival.forecast_after ? Json(to_seconds(*survival.forecast_after)) : Json()},
-          {"vms_called_in_time", survival.called_in_time},
-          {"vms_saved", survival.saved},
-          {"vms_lost", survival.lost},
-          {"vms_called_in_time_and_lost", survival.called_in_time_and_lost},
-          {"useful_share", survival.useful_share ? Json(*survival.useful_share) : Json()}};
-}
-
-std::string describe(const Survival& survival) {
-  std::string text = fmt::format("{} saved, {} lost", survival.saved.size(), survival.lost.size());
-  if (survival.useful_share)
-    text += fmt::format("; the saved took {:.1f}% of what the link could carry",
-                        100 * *survival.useful_share);
-  if (!survival.forecast_after) return text;
-  return text + fmt::format("; {} called in time after {}, and {} of those lost",
-                            survival.called_in_time.size(),
-                            format_duration(*survival.forecast_after),
-                            survival.called_in_time_and_lost.size());
-}
-
 std::string describe(const Neighbours& neighbours) {
   const auto& [there, back, pings] = neighbours;
   std::string text = fmt::format("pings {:.2f} ms median, {:.2f} p99, {} of {} answered",
@@ -181,7 +158,6 @@ Json bench_json(const ScenarioFlags& flags, const BenchOptions& options,
   json["weather"] = Json::array();
   for (const Spell& spell : options.weather) json["weather"].push_back(spell.text);
   if (result.neighbours) json.update(json_of(*result.neighbours));
-  if (result.survival) json["deadline"] = json_of(*result.survival);
   json.update(json_of(result.in_drain));
   json["at_rest"] = json_of(result.at_rest);
   for (const HostFigures& host : result.hosts) json[host.after.name()] = json_of(host);
@@ -204,7 +180,6 @@ std::string bench_text(const ScenarioFlags& flags, const BenchOptions& options,
                            {"footprint", describe_footprint(result)},
                            {"drain", describe_drain(options, result)},
                            {"wire", describe_wire(result)}};
-  if (result.survival) rows.push_back({"deadline", describe(*result.survival)});
   for (const Spell& spell : options.weather) rows.push_back({"weather", spell.text});
   if (result.neighbours) rows.push_back({"neighbours", describe(*result.neighbours)});
   if (result.migration.faults() > 0) rows.push_back({"faults", describe_faults(result.migration)});

@@ -66,9 +66,7 @@ TEST_F(CommandTest, TurnsMigrationFlagsIntoOptions) {
                           {"no_compression", true},
                           {"no_sharing", true},
                           {"dry_run", false},
-                          {"resume_within_ms", 120'000},
-                          {"deadline", as_json(api::Deadline())},
-                          {"only_link", false}}));
+                          {"resume_within_ms", 120'000}}));
 }
 
 TEST_F(CommandTest, ReportsBadUsageAsOneJsonValue) {

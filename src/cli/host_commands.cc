@@ -84,14 +84,9 @@ Result<Report> set_cordon(const Client& client, CordonFlags flags) {
   if (!deed.hosts.empty()) record(client, deed);
   if (!set.ok()) tell(report.text);
   RETURN_IF_ERROR(set);
-  const auto show = [&](const std::string& name) {
-    const Result<api::Host> host = show_host(client, name);
-    if (!kCordoned && host.ok() && host->state() == api::Host::READY)
-      client.agent(*host).set_deadline({}).IgnoreError();  // Its refusals name this command.
-    return host;
-  };
   std::vector<api::Host> hosts;
-  for (const Result<api::Host>& host : map_in_parallel(flags.names, show)) {
+  for (const Result<api::Host>& host :
+       map_in_parallel(flags.names, [&](const auto& name) { return show_host(client, name); })) {
     ASSIGN_OR_RETURN(hosts.emplace_back(), host);
   }
   report.json = one ? as_json(hosts.front()) : as_json(hosts);

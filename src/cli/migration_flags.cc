@@ -113,18 +113,4 @@ void add_migration_flags(CLI::App& command, Options& options) {
       "Copy every page on its own, for comparison");
 }
 
-// With its source killed at half its floor, lumenfield saves 21 of 40 VMs by this, and none
-// without. It is off because a failure then parts the group, and VMs are promised only 80% of their
-// work. Turn it on when the host is about to be taken away. See journal/deadline.md.
-void add_deadline_flag(CLI::App& command, Options& options, const std::string& help) {
-  const auto set = [&](uint64_t within) {
-    if (command.count("--commit") > 0 && !options.commit_each())
-      reject_unless_ok("--deadline",
-                       invalid("its VMs commit as they arrive: leave --commit group out"));
-    options.set_commit_each(true);
-    options.mutable_deadline()->set_within_ms(within);
-  };
-  add_amount(command, "--deadline", "TIME", parse_in<std::chrono::milliseconds>, set, help);
-}
-
 }  // namespace caravan

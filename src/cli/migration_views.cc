@@ -8,7 +8,6 @@
 
 #include "base/json/json.h"
 #include "base/units.h"
-#include "cli/deadline_views.h"
 #include "cli/table.h"
 #include "cli/timeline_view.h"
 #include "control/client/unsettled.h"
@@ -202,10 +201,6 @@ std::string format_details(const Migration& status) {
       {"VMs", absl::StrJoin(status.vms(), " ")},
       {"arrived",
        status.state() == Migration::COMMITTED ? "" : absl::StrJoin(status.committed_vms(), " ")},
-      {"deadline", format_deadline(status)},
-      {"in time", absl::StrJoin(status.vms_in_time(), " ")},
-      {"late", absl::StrJoin(status.vms_late(), " ")},
-      {"no place for", absl::StrJoin(status.vms_refused(), " ")},
       {"mode", enum_name(status.mode())},
       {"strategy", status.strategy()},
       {"started", fmt::format("{} by {}", start_of(status), status.started_by())}};
@@ -236,8 +231,6 @@ std::string format_details(const Migration& status) {
 
 std::string format_progress(const Migration& status, size_t bar_cells) {
   Row parts = {fmt::format("{:10}", enum_name(status.state()))};
-  if (std::string forecast = format_forecast_briefly(status); !forecast.empty())
-    parts.push_back(std::move(forecast));
   if (const uint64_t total = status.wire_bytes() + status.remaining_bytes();
       status.state() != Migration::ADMITTING && total > 0) {
     const std::string sent = format_bytes(status.wire_bytes());

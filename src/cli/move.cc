@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/units.h"
-#include "cli/deadline.h"
 #include "cli/fleet_views.h"
 #include "cli/follow.h"
 #include "cli/migration_fit.h"
@@ -218,19 +217,13 @@ Result<Report> drain(const Client& caller, const MoveFlags& flags) {
   const Client client =
       caller.reading_ahead({own, KeyRange::only(keys::cordoned(flags.source)),
                             KeyRange::under(keys::host(flags.destination)), own, own});
-  const Instant ordered_at = Clock::now();
-  // With a deadline, no other host can afford to wait until this one is placed.
-  if (flags.options.has_deadline() && !flags.dry_run && flags.on_placed) flags.on_placed();
   // Found now, because etcd may be away afterwards.
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
   ASSIGN_OR_RETURN(const Cordon before, read_cordon(client.store(), flags.source));
   const std::optional<Instant> deadline = deadline_for(flags.options);
   std::optional<FileWatch> files;
   if (!flags.dry_run && !flags.detach) files.emplace(source);
-  ASSIGN_OR_RETURN(Report report,
-                   flags.options.has_deadline()
-                       ? move_by_deadline(client, flags, given_up_for(flags.options), ordered_at)
-                       : move(client, flags, /*drain=*/true));
+  ASSIGN_OR_RETURN(Report report, move(client, flags, /*drain=*/true));
   (*report.json)["source_empty"] = false;
   if ((*report.json)["state"] != enum_name(Migration::COMMITTED)) {
     if (before == Cordon::kOfARoll && !flags.dry_run && report.exit != Exit::kRefused)

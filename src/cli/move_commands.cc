@@ -60,9 +60,6 @@ void add_drain(Program& program) {
       ->delimiter(',')
       ->allow_extra_args(false);
   add_move_flags(command, flags);
-  add_deadline_flag(
-      command, flags.options,
-      "The host is taken away after this long: save its VMs in waves, by their label priority");
 }
 
 void add_migrate(Program& program) {

@@ -34,10 +34,7 @@ std::string Progress::update(const api::Migration& status, Instant now) {
     // A line that wrapped could not be erased.
     return kEraseLine + format_progress(status, bar_cells).substr(0, *columns_ - 1);
   }
-  // Under a deadline, loans begin and end with every wave.
-  const bool in_waves = status.deadline_seconds() > 0 && status.state() == api::Migration::LENT;
-  const std::string phase =
-      enum_name(in_waves ? api::Migration::COPYING : status.state()) + status.reason();
+  const std::string phase = enum_name(status.state()) + status.reason();
   if (phase == logged_phase_ && now - logged_at_ < kLogInterval) return "";
   logged_phase_ = phase;
   logged_at_ = now;

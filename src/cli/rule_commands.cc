@@ -81,7 +81,6 @@ Result<Report> label(const Client& client, const LabelFlags& flags) {
   if (flags.change.set.empty() && flags.change.removed.empty())
     return invalid("give a label to set, as in role=db, or --remove KEY");
   if (flags.vms.empty()) return invalid("name a VM, as in `caravan vm label db-0 role=db`");
-  RETURN_IF_ERROR(priority_of(flags.change.set).status());
   std::vector<records::Vm> vms;
   for (const std::string& name : flags.vms) {
     ASSIGN_OR_RETURN(vms.emplace_back(), client.registry().vm(name));

@@ -71,7 +71,6 @@ Result<std::string> obstacle_after_all(const Client& client, Clearance& clearanc
 Result<std::vector<api::Vm>> create_labelled(const Client& client, const AgentClient& agent,
                                              api::CreateVmsRequest request,
                                              const NewVmFlags& flags) {
-  RETURN_IF_ERROR(priority_of(flags.labels).status());
   const std::string& name = flags.set.workload.name;
   ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
   const Bindings bound = bindings_of(name, flags.labels, rules);

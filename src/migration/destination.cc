@@ -83,9 +83,7 @@ Status Destination::on_offer(const wire::Offer& offer) {
     valid = protocol_error("the offer is not the migration that the registry has");
   }
   if (!valid.ok()) {
-    wire::Refuse& refuse = *send().mutable_refuse();
-    refuse.set_reason(message_of(valid));
-    refuse.set_short_of_room(absl::IsResourceExhausted(valid));
+    send().mutable_refuse()->set_reason(message_of(valid));
     tell(Offered{});
     return valid;
   }
@@ -140,7 +138,6 @@ bool Destination::consider_offer() {
   wire::Refuse& refuse = *send().mutable_refuse();
   *refuse.mutable_capacity() = accept.capacity();
   refuse.set_reason(message_of(admitted));
-  refuse.set_short_of_room(absl::IsResourceExhausted(admitted));
   give_up_unless(admitted);
   return true;
 }

@@ -4,7 +4,6 @@
 
 #include "base/units.h"
 #include "migration/policy/checkpoints.h"
-#include "migration/policy/deadline_planner.h"
 #include "migration/policy/wave_planner.h"
 
 namespace caravan {
@@ -32,20 +31,16 @@ bool rests(const Participant& source, const protocol::source_loan::State& loan) 
 
 Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol,
                    const api::MigrationOptions& options, uint64_t audit_seed,
-                   policy::PlannerMaker make_planner, const Countdown::Setting& setting)
+                   policy::PlannerMaker make_planner)
     : source_(source),
       protocol_(protocol),
       audit_seed_(audit_seed),
       copies_ahead_(options.mode() != api::MigrationOptions::POSTCOPY),
-      sender_(source.host(), group_, !options.no_sharing(), options.has_deadline()),
+      sender_(source.host(), group_, !options.no_sharing()),
       guests_(group_.size()),
       gauge_(options.bandwidth_bits_per_s()),
       situation_{.guests = PerGuest<policy::GuestFigures>(group_.size())},
-      planner_(options.has_deadline()
-                   ? std::make_unique<policy::DeadlinePlanner>(options.mode(), group_.size())
-                   : make_planner(options.mode(), options.commit_each())) {
-  if (options.has_deadline()) countdown_.emplace(source, options.deadline(), setting, situation_);
-}
+      planner_(make_planner(options.mode(), options.commit_each())) {}
 
 bool Exporter::survey_some() {
   if (sender_.may_survey()) source_.wake(Duty::kWork);
@@ -95,32 +90,7 @@ wire::Growth Exporter::growth(GuestIndex guest) const {
 Status Exporter::accept(const wire::Accept& accept) {
   growth_.emplace(offer_, accept.capacity());
   admitted_at_ = source_.now();
-  RETURN_IF_ERROR(sender_.accept(accept));
-  if (countdown_) put_in_order();
-  return ok();
-}
-
-void Exporter::put_in_order() {
-  for (const GuestIndex guest : group_.indexes())
-    situation_.guests[guest].splits_per_s = group_[guest]->splits_per_s();
-  situation_.order = sender_.take_turns(
-      [guests = situation_.guests, link = gauge_.pages_per_s()](policy::Sharing sharing) {
-        for (const GuestIndex guest : guests.indexes()) {
-          sharing.guests[guest].priority = guests[guest].priority;
-          sharing.guests[guest].growth = guests[guest].splits_per_s / link;
-        }
-        return policy::order_of_turns(sharing);
-      });
-  for (const GuestIndex guest : group_.indexes()) note_backlog(guest);
-  situation_.link = {gauge_.pages_per_s()};
-  admitted_at_ = source_.now();
-}
-
-void Exporter::count_down() {
-  using enum Countdown::Stage;
-  const bool hindered = paused_ || protocol_.suspended() || protocol_.state().facts.trouble;
-  countdown_->tick(hindered ? kHindered : in<Surveying, Offering>() ? kCounting : kSending);
-  source_.wake(Duty::kSendBulk);  // Its turn may have come.
+  return sender_.accept(accept);
 }
 
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
@@ -135,22 +105,12 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
                       .backlogged = heartbeat.backlogged(),
                       .round_trip = source_.round_trip()},
                      now);
-  const bool sending =
-      in<SendingMaps, Copying>() && !paused_ && !held() && sender_.frames_left() > 0;
-  if (countdown_) {
-    // While the destination builds its tables, the shares may have run out.
-    const bool busy =
-        (in<Probing>() && !held()) || (sending && (in<Copying>() || sender_.shares_left() > 0));
-    countdown_->delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()),
-                          busy && (in<Probing>() || sender_.maps_left() == 0));
-    if (held()) gauge_.start_again();
-  }
+  const bool sending = in<SendingMaps, Copying>() && !paused_ && sender_.frames_left() > 0;
   if (sending || in<Probing>()) {
     gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()),
                      source_.round_trip(), now);
   }
-  // Under a deadline, each guest that commits before the destination is full is one more saved.
-  if (!sending || countdown_ || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();
+  if (!sending || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();
   policy::GrowthWatch::Progress progress{sender_.frames_left(), gauge_.pages_per_s()};
   // A lent guest splits nothing here, so its rate fades and it drops out of the forecast.
   for (const GuestIndex guest : group_.indexes()) progress.group.push_back(growth(guest));
@@ -175,14 +135,6 @@ void Exporter::resume(const wire::Resumed& resumed) {
   situation_.shares_left = sender_.shares_left();
   fetched_.clear();
   gauge_.start_again();
-  if (!countdown_ || !admitted()) return;
-  countdown_->delivered(0, /*busy=*/false);
-  for (const GuestIndex guest : group_.indexes()) note_backlog(guest);
-}
-
-void Exporter::set_bandwidth(uint64_t bits_per_s) {
-  gauge_.set_bandwidth(bits_per_s);
-  if (countdown_) countdown_->forget_rate();
 }
 
 void Exporter::set_paused(bool paused) {
@@ -194,8 +146,6 @@ void Exporter::set_paused(bool paused) {
 }
 
 void Exporter::harvest(policy::Staging staging) {
-  if (countdown_) count_down();
-  if (countdown_ && in<SendingMaps>()) measure(staging);  // The forecast cannot wait.
   if (!in<Probing, Copying>()) return;
   if (!linked() || paused_) return throttle(std::nullopt);
   // The first harvest finds all that was written since the survey, and may take several ticks.
@@ -204,7 +154,7 @@ void Exporter::harvest(policy::Staging staging) {
     const GuestIndex guest{static_cast<uint32_t>(harvests_++ % group_.size())};
     if (place_of(protocol_.loan(guest)) != policy::Place::kHome) continue;
     const uint32_t fresh = sender_.harvest(guest, stale_);
-    if (throttle_ && planner_->is_rationed(guest)) throttle_->charge(guest, fresh);
+    if (throttle_) throttle_->charge(guest, fresh);
   }
   measure(staging);
   recalls_ = planner_->review(situation_);
@@ -250,7 +200,6 @@ void Exporter::measure(policy::Staging staging) {
 void Exporter::note_backlog(GuestIndex guest) {
   policy::GuestFigures& figures = situation_.guests[guest];
   figures.backlog = pages_left(guest);
-  figures.shares = sender_.shares_left(guest);
   for (int heat = 0; heat < kHeats; ++heat)
     figures.by_heat[heat] = sender_.backlog(guest).count(heat);
 }
@@ -268,20 +217,13 @@ void Exporter::throttle(std::optional<double> ration) {
     Vm& vm = *group_[guest];
     const uint64_t dirtied = vm.memory().pages_dirtied();
     if (place_of(protocol_.loan(guest)) == policy::Place::kReturning) continue;
-    if (!planner_->is_rationed(guest)) {
-      vm.execution().set_dirty_limit(Execution::kUnlimited);
-      continue;
-    }
     if (dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
     guests_[guest].brake.set(vm, dirtied + throttle_->allowance(guest), source_.now());
   }
 }
 
 void Exporter::end_dry_run_if_due() {
-  const bool awaits_forecast = countdown_ && !countdown_->has_forecast();
-  const Duration time =
-      policy::probe_time(source_.round_trip()) + (awaits_forecast ? kSilenceLimit : 0s);
-  if (source_.now() - *admitted_at_ <= time) return;
+  if (source_.now() - *admitted_at_ <= policy::probe_time(source_.round_trip())) return;
   const Status fits = growth_->check_offer(gauge_.pages_per_s(), source_.terms().destination);
   source_.tell(protocol::GiveUp{
       message_of(fits), fits.ok() ? protocol::Verdict::kFits : protocol::Verdict::kRefused});
@@ -302,9 +244,6 @@ void Exporter::follow(GuestIndex guest) {
   situation_.guests[guest].place =
       paused_ ? policy::Place::kReturning : place_of(protocol_.loan(guest));
   situation_.guests[guest].rests = rests(source_, protocol_.loan(guest));
-  const auto* const gone = std::get_if<protocol::source_loan::Gone>(&protocol_.loan(guest));
-  if (countdown_ && gone != nullptr && gone->moved && !group_[guest]->metadata().quarantined)
-    countdown_->note_moved(guest);
 }
 
 void Exporter::hand_over(GuestIndex guest) {
@@ -332,8 +271,8 @@ bool Exporter::produce(Lane lane, Message& message) {
     enqueue([&](size_t room) { return early_pages(room); });
   }
   if (in<Probing>()) {
-    if (!held()) message.fill_with_padding(bulk_pages());
-    return !held();
+    message.fill_with_padding(bulk_pages());
+    return true;
   }
   // With trouble only a round is left to settle, and that has all of its pages.
   if (in<Copying>() && !protocol_.state().facts.trouble && !head_start_due_)
@@ -371,9 +310,6 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
         batch.add_pages(fault->guest, 0);
       note_backlog(fault->guest);
       situation_.last_fault.reset();
-    } else if (const std::optional<GuestIndex> guest = std::get<policy::Shares>(source).turn_of) {
-      batch.add_shares(*guest);
-      note_backlog(*guest);
     } else {
       batch.add_shares();
     }
@@ -397,13 +333,6 @@ bool Exporter::may_send_noise(const Message& message) {
 // What can land while the destination builds its tables and starts the guests.
 policy::PageSources Exporter::early_pages(size_t room) const {
   policy::PageSources sources;
-  if (countdown_) {
-    for (const GuestIndex guest : situation_.order) {
-      if (situation_.guests[guest].held()) break;
-      if (situation_.guests[guest].shares > 0) sources.emplace_back(policy::Shares{guest});
-    }
-    return sources;
-  }
   if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
   sources.emplace_back(policy::Shares{});
   const bool has_kernel_maps = std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
@@ -458,14 +387,6 @@ bool Exporter::pack_fetched(Message& message) {
   return batch.pack(message) && (!batch.has_noise() || may_send_noise(message));
 }
 
-uint64_t Exporter::frames_to_go() const {
-  uint64_t frames = sender_.frames_left();
-  if (!countdown_) return frames;
-  for (const GuestIndex guest : waiting())
-    frames = frames + private_pages(guest) - pages_left(guest);
-  return frames;
-}
-
 // It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.
 std::string Exporter::obstacle() const {
   if (situation_.stuck_for < policy::kStuckUntilStopped) return "";
@@ -479,9 +400,8 @@ std::string Exporter::obstacle() const {
 }
 
 void Exporter::describe(api::Migration& status) const {
-  status.set_mode(planner_->mode());
-  if (countdown_) countdown_->describe(status);
-  if (admitted()) status.set_strategy(planner_->strategy(situation_));
+  status.set_mode(planner_.mode());
+  if (admitted()) status.set_strategy(planner_.strategy(situation_));
   if (!in<Surveying>())
     status.set_footprint_bytes(sender_.footprint() * kPageBytes - status.linked_bytes());
   status.clear_disk_bytes();

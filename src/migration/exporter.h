@@ -5,7 +5,6 @@
 
 #include "base/meters.h"
 #include "migration/brake.h"
-#include "migration/countdown.h"
 #include "migration/participant.h"
 #include "migration/policy/growth_watch.h"
 #include "migration/policy/link_gauge.h"
@@ -23,7 +22,7 @@ class Exporter {
  public:
   Exporter(Participant& source, const protocol::SourceProtocol& protocol,
            const api::MigrationOptions& options, uint64_t audit_seed,
-           policy::PlannerMaker make_planner, const Countdown::Setting& setting);
+           policy::PlannerMaker make_planner);
 
   // Surveys a guest with the lock released, or makes the offer after the last. Returns whether it
   // did.
@@ -47,10 +46,7 @@ class Exporter {
   // While it is paused no guest is due or slowed, and only pages that are asked for are sent.
   bool paused() const { return paused_; }
   void set_paused(bool paused);
-  void set_bandwidth(uint64_t bits_per_s);
-  void move_deadline(const api::Deadline& deadline) {
-    if (countdown_) countdown_->move_to(deadline);
-  }
+  void set_bandwidth(uint64_t bits_per_s) { gauge_.set_bandwidth(bits_per_s); }
   uint64_t bandwidth_bits_per_s() const { return gauge_.bandwidth_bits_per_s(); }
 
   // On every tick: takes the dirty logs, and brings the plan up to date.
@@ -69,18 +65,10 @@ class Exporter {
   void send_stale();
 
   uint32_t pages_left(GuestIndex guest) const { return sender_.backlog(guest).size(); }
-  // The frames by which its progress is measured. Under a deadline each guest that commits is
-  // saved, however the others grow. So those that wait count as they were surveyed.
-  uint64_t frames_to_go() const;
-  bool has_deadline() const { return countdown_.has_value(); }
   std::string obstacle() const;
   // While the commit waits for etcd, there is nothing to gain by slowing guests.
   void set_waiting(bool waiting) { waiting_ = waiting; }
-  // Whether it leaves the link to another of the host's migrations, whose guests come first.
-  bool held() const { return situation_.held(); }
   const Sender& sender() const { return sender_; }
-  Sender& sender() { return sender_; }
-  wire::Offer& offer() { return offer_; }  // Until it is made.
   policy::Guests waiting() const { return planner_->waiting(situation_); }
   // Fills in its figures.
   void describe(api::Migration& status) const;
@@ -110,8 +98,6 @@ class Exporter {
   wire::Growth growth(GuestIndex guest) const;
   void end_dry_run_if_due();
 
-  void put_in_order();
-  void count_down();
   void measure(policy::Staging staging);
   double writes_per_s(const policy::Guests& guests) const {
     return situation_.total(&policy::GuestFigures::writes_per_s, guests);
@@ -144,7 +130,6 @@ class Exporter {
   std::optional<Instant> watching_since_;
 
   const std::unique_ptr<policy::Planner> planner_;
-  std::optional<Countdown> countdown_;
   std::optional<policy::Throttle> throttle_;  // While there is a ration.
   uint32_t guests_throttled_ = 0;
   uint32_t guests_slowed_ = 0;  // On loan.

@@ -82,7 +82,6 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
 void Report::hear(const wire::Header& header) {
   if (header.has_accept()) note(header.accept().capacity());
   if (header.has_refuse()) note(header.refuse().capacity());
-  if (header.has_refuse()) heard_.set_short_of_room(header.refuse().short_of_room());
   if (header.has_word()) note(header.word().tally());
   if (header.has_heartbeat()) note(header.heartbeat().tally());
 }
@@ -124,7 +123,7 @@ uint32_t Report::count_on_loan() const {
 }
 
 bool Report::excused() const {
-  return paused_by_ || exporter_.held() || obstacle() == Migration::ETCD ||
+  return paused_by_ || obstacle() == Migration::ETCD ||
          !is<Open, Recording, Abandoning, InDoubt, Deciding>(state_.commit);
 }
 

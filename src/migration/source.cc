@@ -36,7 +36,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
     : Participant(host, order.status.id(), terms_of(order, group, host.environment().now()),
                   std::move(wake)),
       protocol_(begin(group)),
-      exporter_(*this, protocol_, order.options, order.seed, order.make_planner, order.setting),
+      exporter_(*this, protocol_, order.options, order.seed, order.make_planner),
       lender_(*this, protocol_, order.seed),
       report_(*this, protocol_, exporter_, lender_, order.status) {
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
@@ -188,8 +188,7 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());
-  if ((waiting || exporter_.paused() || exporter_.held()) && protocol_.state().facts.peer_present())
-    prove_link();
+  if ((waiting || exporter_.paused()) && protocol_.state().facts.peer_present()) prove_link();
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
 }
@@ -200,7 +199,7 @@ Remaining Source::remaining() const {
   const Sender& sender = exporter_.sender();
   if (is<Surveying>(copy)) return {sender.guests_to_survey(), "the survey of the VMs stands still"};
   if (is<Offering>(copy)) return {1, terms().destination + " has not answered the offer"};
-  auto left = static_cast<int64_t>(exporter_.frames_to_go());
+  auto left = static_cast<int64_t>(sender.frames_left());
   if (is<SendingMaps>(copy))
     return {left + sender.maps_left() + std::ssize(group()) - guests_booted_,
             terms().destination + " has not got the VMs ready"};
@@ -371,11 +370,6 @@ void Source::carry_out(Resume resume) {
   lender_.end_audit(resume.guest);
   obey(resume);
   lender_.send_last_receipt(resume.guest);
-}
-
-void Source::carry_out(Retire retire) {
-  obey(retire);
-  if (exporter_.has_deadline()) tell(Excused{});  // Progress is measured afresh.
 }
 
 void Source::carry_out(RunAhead ahead) {

@@ -25,7 +25,6 @@ class Source final : public Participant {
     uint64_t seed = 0;
     uint64_t destination_incarnation = 0;
     policy::PlannerMaker make_planner = policy::make_wave_planner;
-    Countdown::Setting setting;
   };
 
   Source(Hypervisor& host, const Order& order, const Group& group, Wake wake);
@@ -54,7 +53,6 @@ class Source final : public Participant {
   void pause(std::string by);
   void resume();
   void set_bandwidth(uint64_t bits_per_s);
-  void move_deadline(const api::Deadline& deadline) { exporter_.move_deadline(deadline); }
   void set_max_stall(Duration max_stall);
   uint64_t bandwidth_bits_per_s() const { return exporter_.bandwidth_bits_per_s(); }
 
@@ -102,7 +100,6 @@ class Source final : public Participant {
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::HoldClients hold);
   void carry_out(protocol::Resume resume);
-  void carry_out(protocol::Retire retire);
   void carry_out(protocol::RunAhead ahead);
   void carry_out(const auto& order) { obey(order); }
 

@@ -35,8 +35,6 @@ constexpr const char* kRarePaths[] = {
     "a guest was inside its gate when that closed",
     "a guest came back with pages that had no receipt",
     "a guest was lent again",
-    "a guest had its turn after one of higher priority",
-    "a source was taken away between two waves",
     "a guest whose round was aborted was given back",
     "a leave was declined",
     "a whole group was tried again",

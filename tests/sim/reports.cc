@@ -103,7 +103,6 @@ void Reports::inspect_registry() {
 }
 
 void Reports::hear(Move& move, const std::string& speaker, const api::Migration& status) {
-  world_.priorities.hear(move, speaker, status);
   check(move, speaker, status);
   if (is_final(status)) endings_.try_emplace({status.id(), speaker}, Report{&move, status});
   if (status.state() == api::Migration::UNCONFIRMED)

@@ -38,8 +38,7 @@ class Story {
     CHECK(world_.await([&] { return actors_ == 0; }, kForever, 20ms));
     liar_.clean_up();
     check_ending(world_);
-    if (!chaos_.struck() && !taken_away_ &&
-        world_.chronicle.paths().contains("a lost link ended a migration")) {
+    if (!chaos_.struck() && world_.chronicle.paths().contains("a lost link ended a migration")) {
       world_.chronicle.violation("a link was given up with no fault");
     }
   }
@@ -204,31 +203,6 @@ class Story {
     return options;
   }
 
-  void add_deadline(Machine& source, api::MigrationOptions& options) {
-    options.set_commit_each(true);
-    api::Deadline& deadline = *options.mutable_deadline();
-    deadline.set_within_ms(dice_.scale(20ms, 3s) / 1ms);
-    for (const std::string& vm : idle_vms(source))
-      (*deadline.mutable_priorities())[vm] = dice_.one_of({-1, 0, 0, 7});
-  }
-
-  // Its source loses power at the deadline, wherever the migration then stands.
-  void take_away(const Move& move) {
-    ++actors_;
-    world_.scheduler.spawn([this, &move] {
-      world_.scheduler.sleep(move.options.deadline().within_ms() * 1ms + dice_.scale(1us, 1ms));
-      if (!move.ending) {
-        taken_away_ = true;
-        if (!move.committed.empty())
-          world_.chronicle.reach("a source was taken away between two waves");
-        move.source->crash();
-        world_.scheduler.sleep(dice_.scale(10ms, 8s));
-        move.source->restart();
-      }
-      --actors_;
-    });
-  }
-
   static uint32_t footprint(Machine& machine) {
     std::set<FrameId> frames;
     for (const Copy* const copy :
@@ -261,11 +235,7 @@ class Story {
       return !move.ending && move.destination == destination;
     };
     const bool has_rival = std::ranges::any_of(world_.oracle.moves(), is_rival);
-    api::MigrationOptions options = make_up_options();
-    if (has_deadlines_ && dice_.chance(0.7)) add_deadline(source, options);
-    const Result<Move*> move = migrate(source, *destination, named, options, drain);
-    if (!move.ok()) return;
-    if (options.has_deadline() && dice_.chance(0.5)) take_away(**move);
+    if (!migrate(source, *destination, named, make_up_options(), drain).ok()) return;
     if (drain && !named.empty()) world_.chronicle.reach("a drain left guests behind");
     if (has_rival) world_.chronicle.reach("two migrations made for one host");
   }
@@ -282,9 +252,6 @@ class Story {
   Liar liar_{world_};
   uint32_t lies_ = 0;
   const bool crowded_ = dice_.chance(0.02);
-  // By a die of its own, so that the other seeds tell the stories that they always have.
-  const bool has_deadlines_ = Dice(Dice(dice_).bits()).chance(0.15);
-  bool taken_away_ = false;
   std::vector<Image> images_;
   uint32_t sets_ = 0;
   int actors_ = 0;

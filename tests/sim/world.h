@@ -9,7 +9,6 @@
 #include "sim/machine.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
-#include "sim/priorities.h"
 #include "sim/reports.h"
 #include "sim/restores.h"
 #include "sim/scheduler.h"
@@ -48,7 +47,6 @@ struct World {
   Reports reports{*this};
   Standstill standstill{*this};
   Deadlines deadlines{*this};
-  Priorities priorities{*this};
   Restores restores{*this};
 };
 

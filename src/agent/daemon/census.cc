@@ -43,7 +43,6 @@ void Walk::visit(const Vm& vm) {
   guests_.push_back({.gone = vm.metadata().standing == Standing::kGone, .parent = index});
   guests_.back().counts.set_name(vm.name());
   guests_.back().counts.set_pages(vm.memory().memory_pages());
-  guests_.back().counts.set_splits_per_s(vm.splits_per_s());
   for (uint32_t page = 0; page < vm.frames().pages_held(); host_.environment().yield()) {
     const FramesLocked locked(store_);
     for (const uint32_t end = std::min(page + kSliceEntries, vm.frames().pages_held()); page < end;
@@ -164,10 +163,7 @@ api::Census Census::take() {
 
 api::Census survey(Hypervisor& host, const std::vector<std::shared_ptr<Vm>>& group) {
   Walk walk(host);
-  for (const auto& vm : group) {
-    vm->sample(host.environment().now());  // It may have begun to run since the host last looked.
-    walk.visit(*vm);
-  }
+  for (const auto& vm : group) walk.visit(*vm);
   return walk.report(Walk::TemplateFrames::kMapped);
 }
 

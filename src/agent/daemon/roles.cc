@@ -14,10 +14,8 @@ ApiServer::Grants calls_by_role() {
   const auto looking = with(
       {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"},
       {"GetHost", "GetCensus", "CheckHost", "ListVms", "GetPageMap", "Survey", "WatchMigration"});
-  // A drain with a deadline takes over or cancels the migrations that it finds under way.
-  const auto draining =
-      with(looking, {"ListRealGuests", "CheckGuests", "CheckTemplates", "StartMigration",
-                     "SetDeadline", "SetMigration", "CancelMigration"});
+  const auto draining = with(looking, {"ListRealGuests", "CheckGuests", "CheckTemplates",
+                                       "StartMigration", "SetMigration", "CancelMigration"});
   return {{Principal::Role::kViewer, looking}, {Principal::Role::kDrainer, draining}};
 }
 
@@ -25,8 +23,7 @@ Status check_may_start(HostRegistry& registry, const std::string& host,
                        const api::StartMigrationRequest& request) {
   const Certificate* const caller = ApiServer::callers_certificate();
   if (caller == nullptr || caller->holder.role == Principal::Role::kOperator) return ok();
-  if (request.drain() || request.options().has_deadline() || request.options().dry_run())
-    return ok();
+  if (request.drain() || request.options().dry_run()) return ok();
   ASSIGN_OR_RETURN(const HostEntry self, registry.host(host));
   if (self.cordoned) return ok();
   return error(Code::kPermissionDenied,

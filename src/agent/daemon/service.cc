@@ -397,10 +397,6 @@ grpc::Status Service::CheckGuests(Context* context, const api::Census* request,
   });
 }
 
-grpc::Status Service::SetDeadline(Context* context, const api::Deadline* request, api::Empty*) {
-  return serve(context, [&] { return migrations_->set_deadline(*request); });
-}
-
 grpc::Status Service::Survey(Context* context, const api::Names* request, api::Census* reply) {
   return serve(context, reply, [&]() -> Result<api::Census> {
     const std::set<std::string> names(request->names().begin(), request->names().end());
@@ -425,7 +421,7 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
     return request->options().dry_run() ? after_dry_runs(*host_, *migrations_, start) : start();
   });
   return record(context,
-                {request->drain() || request->options().has_deadline() ? "drain" : "migrate",
+                {request->drain() ? "drain" : "migrate",
                  summary(*request, *reply),
                  reply->id(),
                  {request->destination()}},
@@ -476,8 +472,6 @@ grpc::Status Service::SetMigration(Context* context, const api::SetMigrationRequ
   if (request->max_stall_us() > 0)
     changes.push_back(fmt::format("longest stall to {:g} ms",
                                   static_cast<double>(request->max_stall_us()) / 1e3));
-  if (request->has_deadline())
-    changes.push_back(fmt::format("deadline to {} ms", request->deadline().within_ms()));
   const std::string what =
       changes.empty() ? "nothing" : "the migration's " + absl::StrJoin(changes, ", and its ");
   return record(context, {"set", what, request->id()}, outcome);

@@ -43,7 +43,6 @@ class Service final : public api::Agent::Service {
   grpc::Status GetCensus(Context*, const api::Empty*, api::Census*) override;
   grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
   grpc::Status ExpectRestart(Context*, const api::RestartExpectation*, api::Empty*) override;
-  grpc::Status SetDeadline(Context*, const api::Deadline*, api::Empty*) override;
   grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
                               api::Template*) override;
   grpc::Status FetchTemplate(Context*, const api::FetchTemplateRequest*, api::Template*) override;

@@ -35,9 +35,6 @@ struct Host {
   VmDisks* disks = nullptr;        // A simulated host has none.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
-  // When the host is to be taken away. No VM moves here until then, unless a drain has ended and
-  // left that to its cordon, or the host has been uncordoned.
-  Instant deadline GUARDED_BY(host_lock){};
 
   bool registry_away GUARDED_BY(host_lock) = false;  // It did not take the last sign of life.
   uint32_t vms_lost GUARDED_BY(host_lock) = 0;       // etcd gives them to it, and it has no copy.

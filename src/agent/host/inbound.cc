@@ -18,15 +18,6 @@ namespace {
 constexpr Duration kLongestWait = 365 * 24h;
 constexpr Duration kPollInterval = 500ms;
 
-Status check_no_deadline(const Host& host) REQUIRES(host_lock) {
-  const Duration left = host.deadline - host.lock.now();
-  if (host.deadline == Instant{} || left <= 0s) return ok();
-  return error(Code::kFailedPrecondition,
-               "host {0} has a deadline of its own, in {1}, and takes no VMs; see `caravan host "
-               "uncordon {0}`",
-               host.name(), format_duration(left));
-}
-
 // The guests that were never taken over here, and have no copy here that ever could be. Empty
 // while the migration is not settled. The copies are looked at first, since one that is revived
 // changes its record before it can leave.
@@ -104,8 +95,6 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   }
   {
     const Locked locked(host_.lock);
-    if (const Status stays = check_no_deadline(host_); !stays.ok())
-      ticket.refusal = message_of(stays);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
     if (ending && ending->last_word) encode(*ending->last_word, destination_->send());
     if (dead && !dead->empty())
@@ -116,7 +105,6 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   }
   driver_.start([this]() REQUIRES(host_lock) {
     destination_->note_registry(host_.registry_away);
-    if (!destination_->group().empty()) destination_->give_up_unless(check_no_deadline(host_));
     publish();
   });
   driver_.plug_in(std::move(link));

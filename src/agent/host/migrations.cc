@@ -16,20 +16,11 @@ Status check_options(const api::MigrationOptions& options) {
   constexpr Duration kYear = 365 * 24h;
   if (!api::MigrationOptions::Mode_IsValid(options.mode())) return invalid("unknown mode");
   RETURN_IF_ERROR(check_bandwidth(options.bandwidth_bits_per_s()));
-  if (options.only_link() && !options.dry_run()) return invalid("only a dry run can have no VMs");
-  if (options.has_deadline() && (options.deadline().within_ms() == 0 || !options.commit_each()))
-    return invalid("a deadline needs a time, and its VMs must commit as they arrive");
   if (options.max_stall_us() > uint64_t{1h / 1us} ||
-      std::max({options.timeout_ms(), options.resume_within_ms(), options.deadline().within_ms(),
-                options.deadline().spent_ms()}) > uint64_t{kYear / 1ms}) {
+      std::max(options.timeout_ms(), options.resume_within_ms()) > uint64_t{kYear / 1ms}) {
     return invalid("the stall can be at most an hour, and the other times at most a year");
   }
   return ok();
-}
-
-void note_deadline(Host& host, const api::MigrationOptions& options) REQUIRES(host_lock) {
-  if (options.has_deadline() && !options.dry_run())
-    host.deadline = host.lock.now() + std::max(time_left(options.deadline()), kSilenceLimit);
 }
 
 api::Migration describe_new(const Host& host, const api::StartMigrationRequest& request,
@@ -58,25 +49,20 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   if (request.destination() == host_.name())
     return invalid("the VMs are on {} already; choose another host", host_.name());
   HostEntry destination;
-  const Instant asked_at = host_.lock.now();
   if (!request.destination().empty()) {
     ASSIGN_OR_RETURN(destination, host_.registry.host(request.destination()));
   }
-  const Countdown::Setting setting{request.options().dry_run() ? dry_convoy_ : convoy_,
-                                   host_.lock.now() - asked_at};
   api::Migration status = describe_new(host_, request, operator_name);
 
   Locked locked(host_.lock);
-  note_deadline(host_, request.options());
   if (!request.options().dry_run()) end_dry_runs(request, status.id());
   ASSIGN_OR_RETURN(Group group, choose_group(request));
   if (std::ranges::any_of(group, &Vm::powered_off)) {
     const Status prepared = host_.disks->prepare_stopped(group);
     ASSIGN_OR_RETURN(group, choose_group(request));
-    if (request.options().has_deadline()) std::erase_if(group, std::not_fn(&Vm::alive));
-    if (!request.options().has_deadline() || group.empty()) RETURN_IF_ERROR(prepared);
+    RETURN_IF_ERROR(prepared);
   }
-  if (group.empty() && !request.options().only_link()) {
+  if (group.empty()) {
     locked.unlock();
     return drain_nothing(std::move(status), request.options().dry_run());
   }
@@ -86,7 +72,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   const auto outbound = std::make_shared<Outbound>(
       host_,
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
-                    destination.record.incarnation(), host_.platform.planner_maker(), setting},
+                    destination.record.incarnation(), host_.platform.planner_maker()},
       group, request.drain());
   launch(outbound, [outbound, destination, provisos] { outbound->run(destination, provisos); });
   return outbound->status();
@@ -113,7 +99,6 @@ void Migrations::end_dry_runs(const api::StartMigrationRequest& request, const s
 }
 
 Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request) const {
-  if (request.options().only_link()) return Group();
   std::set<std::string> names(request.vms().begin(), request.vms().end());
   if (request.drain()) {
     const std::set<std::string> staying = std::exchange(names, {});
@@ -124,13 +109,6 @@ Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request
   } else if (names.empty()) {
     return invalid("name at least one VM to migrate");
   }
-  // In an emergency, one VM that is busy or gone must not keep the others here.
-  const auto unfit = [this](const std::string& vm) REQUIRES(host_lock) {
-    const auto found = host_.idle(vm);
-    return !found.ok() || awaits_outcome(**found);
-  };
-  if (request.options().has_deadline() && !std::ranges::all_of(names, unfit))
-    std::erase_if(names, unfit);
   if (names.size() > Group::kMaxGuests) {
     return invalid(
         "a group holds at most {} VMs, and this one has {}; move some with `caravan migrate` first",
@@ -258,32 +236,17 @@ Result<api::Migration> Migrations::resume(const std::string& id) const {
 }
 
 Result<api::Migration> Migrations::set(const api::SetMigrationRequest& request) const {
-  if (!request.has_bandwidth_bits_per_s() && request.max_stall_us() == 0 && !request.has_deadline())
+  if (!request.has_bandwidth_bits_per_s() && request.max_stall_us() == 0)
     return invalid("say what to set: --bandwidth, --max-stall or both");
   api::MigrationOptions options;
   options.set_bandwidth_bits_per_s(request.bandwidth_bits_per_s());
   options.set_max_stall_us(request.max_stall_us());
-  options.set_commit_each(true);
-  if (request.has_deadline()) *options.mutable_deadline() = request.deadline();
   RETURN_IF_ERROR(check_options(options));
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(request.id()));
-  return outbound->steer([&](Source& source) REQUIRES(host_lock) {
-    note_deadline(host_, options);
-    if (request.has_deadline()) source.move_deadline(request.deadline());
+  return outbound->steer([&](Source& source) {
     if (request.has_bandwidth_bits_per_s()) source.set_bandwidth(request.bandwidth_bits_per_s());
     if (request.max_stall_us() > 0) source.set_max_stall(request.max_stall_us() * 1us);
   });
-}
-
-Status Migrations::set_deadline(const api::Deadline& deadline) const {
-  api::MigrationOptions options;
-  options.set_commit_each(true);
-  if (deadline.within_ms() > 0) *options.mutable_deadline() = deadline;
-  RETURN_IF_ERROR(check_options(options));
-  const Locked locked(host_.lock);
-  host_.deadline = {};
-  note_deadline(host_, options);
-  return ok();
 }
 
 void Migrations::cancel_all(const std::string& reason) {

@@ -41,7 +41,6 @@ class Migrations {
   Result<api::Migration> pause(const std::string& id, const std::string& operator_name) const;
   Result<api::Migration> resume(const std::string& id) const;
   Result<api::Migration> set(const api::SetMigrationRequest& request) const;
-  Status set_deadline(const api::Deadline& deadline) const;
   History history() const;
   // Whether this host has anything of a migration, or of one of its rounds, left to settle.
   bool attending(const std::string& id) const;
@@ -71,8 +70,6 @@ class Migrations {
 
   Host& host_;
   const Listener on_ending_;
-  const std::shared_ptr<policy::Convoy> convoy_ = std::make_shared<policy::Convoy>();
-  const std::shared_ptr<policy::Convoy> dry_convoy_ = std::make_shared<policy::Convoy>();
   mutable Mutex mutex_;  // Taken after the host's lock.
   std::map<std::string, std::shared_ptr<Outbound>> outbound_ GUARDED_BY(mutex_);
   std::deque<std::string> ended_ GUARDED_BY(mutex_);  // Those of `outbound_` that are over.

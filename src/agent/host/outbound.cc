@@ -29,7 +29,7 @@ Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, b
     : host_(host),
       id_(order.status.id()),
       options_(order.options),
-      drain_((drain || options_.has_deadline()) && !options_.dry_run()),
+      drain_(drain && !options_.dry_run()),
       driver_(host, id_),
       cordon_settled_(!drain_) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
@@ -73,7 +73,6 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos) {
     const Locked locked(host_.lock);
     cordon_settled_ = true;
     publish();
-    if (drain_ && source_->admitted() && !cordon_failed_) host_.deadline = {};
     settlement_.emplace(host_, record_, source_->rules());
     host_.lock.on_release([tables = source_->take_tables()] {});
     source_.reset();

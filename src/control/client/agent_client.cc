@@ -244,10 +244,6 @@ Result<api::HostCheck> AgentClient::check_host() const {
   return work(&Stub::CheckHost, {}, allowance_for(kWalkBytes));
 }
 
-Status AgentClient::set_deadline(const api::Deadline& deadline) const {
-  return ask(&Stub::SetDeadline, deadline).status();
-}
-
 Status AgentClient::expect_restart(bool expected) const {
   api::RestartExpectation request;
   request.set_expected(expected);

@@ -65,7 +65,6 @@ class AgentClient {
   Result<api::Census> get_census() const;
   Result<api::HostCheck> check_host() const;
   Status expect_restart(bool expected) const;
-  Status set_deadline(const api::Deadline& deadline) const;
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
                                         const PageSource& pages = {}, uint64_t id = 0,

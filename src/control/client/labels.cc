@@ -1,6 +1,5 @@
 #include "control/client/labels.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -44,14 +43,6 @@ bool has_labels(const Labels& labels, const Labels& selector) {
 
 std::string format_labels(const Labels& labels) {
   return absl::StrJoin(labels, ",", absl::PairFormatter("="));
-}
-
-Result<int64_t> priority_of(const Labels& labels) {
-  int64_t priority = 0;
-  const auto label = labels.find("priority");
-  if (label == labels.end() || absl::SimpleAtoi(label->second, &priority)) return priority;
-  return invalid("the label priority must be a whole number, such as 10 or -1, and not '{}'",
-                 label->second);
 }
 
 Result<std::map<std::string, Labels>> read_labels(Store& store, std::span<const records::Vm> vms) {

@@ -20,9 +20,6 @@ bool has_labels(const Labels& labels, const Labels& selector);
 // Such as "role=db,tier=1".
 std::string format_labels(const Labels& labels);
 
-// The label `priority`, by which VMs leave a host that has a deadline. It is 0 if there is none.
-Result<int64_t> priority_of(const Labels& labels);
-
 // By the VMs' names. Every one of them has an entry.
 Result<std::map<std::string, Labels>> read_labels(Store& store, std::span<const records::Vm> vms);
 

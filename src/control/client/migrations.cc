@@ -26,14 +26,6 @@ std::string silence_of(const api::Migration& status) {
   return fmt::format("the source, {}, does not answer", status.source());
 }
 
-// The last forecast of a source that has died must not outlive the migration.
-void retract_forecast(api::Migration& status) {
-  for (const std::string& vm : std::exchange(*status.mutable_vms_in_time(), {})) {
-    const bool moved = std::ranges::count(status.committed_vms(), vm) > 0;
-    *(moved ? status.add_vms_in_time() : status.add_vms_late()) = vm;
-  }
-}
-
 // Brings `status` up to date with what the registry knows, for when the source cannot be asked.
 api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   if (!entry.open && (has_figures(entry.record.status()) || status.seconds() == 0))
@@ -159,7 +151,6 @@ Result<api::Migration> watch_migration(
   bool watching = true;
   const auto report = [&](const api::Migration& latest) {
     status = latest;
-    if (status.state() == api::Migration::ABORTED) retract_forecast(status);
     watching = on_status(status) && !is_final(status) && !awaits_operator(status);
     return watching;
   };

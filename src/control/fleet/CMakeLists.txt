@@ -1,1 +1,1 @@
-caravan_library(fleet USES caravan::client caravan::fleet_proto caravan::json caravan::policy absl::time)
+caravan_library(fleet USES caravan::client caravan::fleet_proto caravan::json absl::time)

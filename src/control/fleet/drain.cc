@@ -37,6 +37,44 @@ Result<Fleet> candidates_for(const Client& client, const DrainOrder& order) {
   return site;
 }
 
+Result<RuleMap> rules_for(const Client& client, const DrainOrder& order) {
+  ASSIGN_OR_RETURN(const std::vector<api::Rule> all,
+                   order.ignore_rules ? std::vector<api::Rule>() : read_rules(client.store()));
+  if (all.empty()) return RuleMap();
+  ASSIGN_OR_RETURN(Fleet hosts, candidates_for(client, order));
+  hosts.try_emplace(order.source);
+  ASSIGN_OR_RETURN(RuleMap rules, read_rule_map(client, hosts));
+  if (order.among.bookings != nullptr) {
+    for (const auto& [host, bound] : order.among.bookings->bound) rules.add(host, bound);
+  }
+  return rules;
+}
+
+Result<std::vector<api::Host>> neighbours_for(const Client& client, const DrainOrder& order,
+                                              const api::Census& group,
+                                              const std::set<std::string>& left_out) {
+  ASSIGN_OR_RETURN(Fleet candidates, candidates_for(client, order));
+  std::vector<api::Host> hosts;
+  for (auto& [name, host] : candidates) {
+    if (!left_out.contains(name)) hosts.push_back(std::move(host));
+  }
+  rank(hosts, group, order.source);
+
+  std::vector<api::Host> best(hosts.begin(), hosts.begin() + std::min(hosts.size(), kShortList));
+  best = map_in_parallel(best, [&](const api::Host& host) {
+    return host.state() == api::Host::READY ? ask_agent(client, host) : host;
+  });
+  std::ranges::move(best, hosts.begin());
+  if (order.among.bookings != nullptr) {
+    for (const auto& [name, booked] : order.among.bookings->groups) {
+      const auto host = std::ranges::find(hosts, name, &api::Host::name);
+      if (host != hosts.end()) arrive(*host, booked);
+    }
+  }
+  rank(hosts, group, order.source);
+  return hosts;
+}
+
 Result<api::Census> survey_for(const AgentClient& source, const DrainOrder& order) {
   ASSIGN_OR_RETURN(api::Census group, source.survey(order.staying));
   if (order.going.empty()) return group;
@@ -278,19 +316,6 @@ Result<PlacedDrain> place(const Client& client, const DrainOrder& order, const a
 
 }  // namespace
 
-Result<RuleMap> rules_for(const Client& client, const DrainOrder& order) {
-  ASSIGN_OR_RETURN(const std::vector<api::Rule> all,
-                   order.ignore_rules ? std::vector<api::Rule>() : read_rules(client.store()));
-  if (all.empty()) return RuleMap();
-  ASSIGN_OR_RETURN(Fleet hosts, candidates_for(client, order));
-  hosts.try_emplace(order.source);
-  ASSIGN_OR_RETURN(RuleMap rules, read_rule_map(client, hosts));
-  if (order.among.bookings != nullptr) {
-    for (const auto& [host, bound] : order.among.bookings->bound) rules.add(host, bound);
-  }
-  return rules;
-}
-
 Result<Migration> start_migration(const Client& client, const std::string& source,
                                   const api::StartMigrationRequest& request, bool ignore_rules,
                                   const GivenUp& given_up) {
@@ -327,31 +352,6 @@ Result<Migration> offer_drain(const Client& client, const DrainOrder& order,
                    start_migration(client, order.source, request_for(order, destination),
                                    order.ignore_rules, order.given_up));
   return await_answer(client, started, order.given_up);
-}
-
-Result<std::vector<api::Host>> neighbours_for(const Client& client, const DrainOrder& order,
-                                              const api::Census& group,
-                                              const std::set<std::string>& left_out) {
-  ASSIGN_OR_RETURN(Fleet candidates, candidates_for(client, order));
-  std::vector<api::Host> hosts;
-  for (auto& [name, host] : candidates) {
-    if (!left_out.contains(name)) hosts.push_back(std::move(host));
-  }
-  rank(hosts, group, order.source);
-
-  std::vector<api::Host> best(hosts.begin(), hosts.begin() + std::min(hosts.size(), kShortList));
-  best = map_in_parallel(best, [&](const api::Host& host) {
-    return host.state() == api::Host::READY ? ask_agent(client, host) : host;
-  });
-  std::ranges::move(best, hosts.begin());
-  if (order.among.bookings != nullptr) {
-    for (const auto& [name, booked] : order.among.bookings->groups) {
-      const auto host = std::ranges::find(hosts, name, &api::Host::name);
-      if (host != hosts.end()) arrive(*host, booked);
-    }
-  }
-  rank(hosts, group, order.source);
-  return hosts;
 }
 
 Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {

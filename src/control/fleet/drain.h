@@ -38,13 +38,6 @@ struct DrainOrder {
   Evacuation among;
 };
 
-// Where rules bind VMs, on the source and on the hosts to which the order may send any.
-Result<RuleMap> rules_for(const Client& client, const DrainOrder& order);
-// The hosts to which the order may send `group`, the best first.
-Result<std::vector<api::Host>> neighbours_for(const Client& client, const DrainOrder& order,
-                                              const api::Census& group,
-                                              const std::set<std::string>& left_out = {});
-
 // Has the source's agent start it, unless a rule forbids that. Then it is REFUSED, like any other.
 Result<api::Migration> start_migration(const Client& client, const std::string& source,
                                        const api::StartMigrationRequest& request,

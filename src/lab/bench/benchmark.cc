@@ -17,7 +17,6 @@ namespace {
 // A guest may be stalled at the drain's last instant, while its client is between two requests.
 constexpr Duration kAftermath = 100ms;
 constexpr Duration kClientPatience = 20s;
-constexpr Duration kOrphansPatience = 2s;  // When some of the clients' VMs are dead.
 
 // Guests split frames at their full rate at any scale, so a long rest would change a small
 // scenario.
@@ -73,7 +72,7 @@ Result<std::unique_ptr<ClientCrowd>> start_clients(const Testbed& testbed) {
 // From running guests to verified figures.
 class Trial {
  public:
-  Trial(Testbed& testbed, const Baseline& baseline, ClientCrowd& clients,
+  Trial(const Testbed& testbed, const Baseline& baseline, ClientCrowd& clients,
         const BenchObserver& observer)
       : testbed_(testbed), baseline_(baseline), observer_(observer), clients_(clients) {
     result_.shaped_by_kernel = testbed.network() != nullptr;
@@ -92,13 +91,10 @@ class Trial {
     ASSIGN_OR_RETURN(result_.footprint, measure_footprint(testbed_, baseline_));
     ASSIGN_OR_RETURN(const StepCounts drain_begin, count_steps(testbed_));
     RETURN_IF_ERROR(drain_in_weather());
-    ASSIGN_OR_RETURN(const StepCounts drain_end,
-                     last_steps_ ? *last_steps_ : count_steps(testbed_));
-    result_.note(result_.source_killed() ? testbed_.bury_source() : come_late());
+    ASSIGN_OR_RETURN(const StepCounts drain_end, count_steps(testbed_));
+    result_.note(come_late());
     std::this_thread::sleep_for(kAftermath);
-    result_.note(result_.source_killed() ? clients_.abandon(kOrphansPatience)
-                                         : clients_.finish(kClientPatience));
-    if (result_.survival) result_.note(judge_survival());
+    result_.note(clients_.finish(kClientPatience));
     result_.at_rest = experience(rest_begin, rest_end, 0s);
     result_.in_drain = experience(drain_begin, drain_end, kAftermath);
 
@@ -109,9 +105,7 @@ class Trial {
 
  private:
   Status read_hosts(api::Host HostFigures::*when) {
-    result_.hosts[Testbed::kSource].after = result_.hosts[Testbed::kSource].before;
-    for (size_t i = result_.source_killed() ? Testbed::kDestination : 0; i < result_.hosts.size();
-         ++i) {
+    for (size_t i = 0; i < result_.hosts.size(); ++i) {
       ASSIGN_OR_RETURN(result_.hosts[i].*when, testbed_.hosts()[i].agent.get_host());
     }
     return ok();
@@ -138,22 +132,10 @@ class Trial {
     ASSIGN_OR_RETURN(DrainMeter meter, DrainMeter::start(testbed_));
     clients_.take_longest_wait();
     const Instant commanded_at = Clock::now();
-    std::optional<PowerCut> cut;
-    if (request.options().has_deadline()) {
-      cut.emplace(testbed_, commanded_at + deadline());
-      result_.survival.emplace();
-    }
     Status metering;
     const auto on_status = [&](const api::Migration& status) {
       const Instant now = Clock::now();
-      if (cut && cut->has_begun()) return false;
       result_.drain_time = now - commanded_at;
-      if (cut && !result_.survival->forecast_after &&
-          status.vms_in_time_size() + status.vms_late_size() > 0) {
-        result_.survival->forecast_after = result_.drain_time;
-        result_.survival->called_in_time.assign(status.vms_in_time().begin(),
-                                                status.vms_in_time().end());
-      }
       if (status.state() != api::Migration::ADMITTING && result_.footprint_lag == 0s) {
         result_.footprint_lag = now - footprint_measured_at_;
       }
@@ -166,22 +148,7 @@ class Trial {
     result_.traffic = meter.traffic();
     result_.stolen_cores = meter.stolen_cores();
     for (size_t i = 0; i < result_.hosts.size(); ++i) result_.hosts[i].usage = meter.usage_of(i);
-    if (!cut || !(last_steps_ = cut->call_off())) return metering;
-    result_.survival->source_killed = true;
-    if (!is_final(result_.migration)) result_.migration.set_reason("its source was killed");
-    return ok();
-  }
-
-  Duration deadline() const { return testbed_.options().migration.deadline().within_ms() * 1ms; }
-
-  Status judge_survival() {
-    Survival& survival = *result_.survival;
-    RETURN_IF_ERROR(count_survivors(testbed_, result_.migration, survival));
-    if (!result_.floor || !survival.source_killed) return ok();
-    survival.useful_share = to_seconds(*result_.floor) / to_seconds(deadline()) *
-                            static_cast<double>(result_.footprint.bytes_of(survival.saved)) /
-                            static_cast<double>(result_.footprint.bytes);
-    return ok();
+    return metering;
   }
 
   Status come_late() {
@@ -197,7 +164,8 @@ class Trial {
   }
 
   Experience experience(const StepCounts& begin, const StepCounts& end, Duration aftermath) const {
-    return {clients_.waits_between(begin.at, end.at + aftermath), work_kept(guests_, begin, end)};
+    return {clients_.waits_between(begin.at, end.at + aftermath),
+            work_kept(testbed_.guests(), begin, end)};
   }
 
   Status verify() {
@@ -209,13 +177,11 @@ class Trial {
     return ok();
   }
 
-  Testbed& testbed_;
+  const Testbed& testbed_;
   const Baseline& baseline_;
   const BenchObserver& observer_;
   ClientCrowd& clients_;
   Instant footprint_measured_at_;
-  const std::vector<BenchGuest> guests_ = testbed_.guests();  // Those that die included.
-  std::optional<Result<StepCounts>> last_steps_;              // Of a source that was killed.
   BenchResult result_;
 };
 

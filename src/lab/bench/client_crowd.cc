@@ -84,16 +84,12 @@ Status ClientCrowd::warm_up(Duration timeout) {
                cold_, format_duration(timeout));
 }
 
-Status ClientCrowd::abandon(Duration timeout) {
+Status ClientCrowd::finish(Duration timeout) {
   give_up_at_ = Clock::now() + timeout;
   for (std::jthread& thread : threads_) thread.join();
 
   const absl::MutexLock lock(&mutex_);
-  return failure_;
-}
-
-Status ClientCrowd::finish(Duration timeout) {
-  RETURN_IF_ERROR(abandon(timeout));
+  RETURN_IF_ERROR(failure_);
   for (const Team& team : teams_) {
     const auto stuck = std::ranges::find_if(team.members, &Member::waiting);
     if (stuck == team.members.end()) continue;

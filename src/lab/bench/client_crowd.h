@@ -45,9 +45,6 @@ class ClientCrowd {
   // Lets open requests finish, and stops. Fails if a reply was ever wrong, or one does not come.
   Status finish(Duration timeout);
 
-  // The same, if some guests are dead: only a wrong reply fails it.
-  Status abandon(Duration timeout);
-
   // These two are for after `finish`.
 
   // Of the requests that were open at any time from `begin` to `end`.

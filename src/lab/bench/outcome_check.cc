@@ -6,7 +6,6 @@
 
 #include "base/json/json.h"
 #include "base/units.h"
-#include "control/client/migrations.h"
 
 namespace caravan {
 namespace {
@@ -24,7 +23,6 @@ bool names_growth(std::string_view reason) {
 
 bool ended_as_expected(const BenchOptions& options, const BenchResult& result) {
   const Migration& status = result.migration;
-  if (result.source_killed() && !is_final(status)) return true;
   const bool refused = status.state() == Migration::REFUSED;
   // Scenarios expect sharing. That they may not fit without it is what the comparison is to show.
   const api::Host& destination = result.hosts[Testbed::kDestination].before;
@@ -94,8 +92,7 @@ void check_outcome(const BenchOptions& options, BenchResult& result) {
                       enum_name(status.state()), status.reason().empty() ? "" : ": ",
                       status.reason()));
   if (status.state() == Migration::REFUSED) result.note(check_nothing_was_sent(result));
-  if (!options.migration.no_sharing() && status.state() != Migration::ADMITTING)
-    result.note(check_footprint(options.scenario, result));
+  if (!options.migration.no_sharing()) result.note(check_footprint(options.scenario, result));
   result.note(require(status.shared_frames_resent() == 0, "{} shared frames were sent again",
                       status.shared_frames_resent()));
   const uint64_t pages = result.footprint.unshared_bytes / kPageBytes;

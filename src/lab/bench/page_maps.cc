@@ -82,28 +82,16 @@ Result<Footprint> measure_footprint(const Testbed& testbed, const Baseline& base
 
   std::vector<BenchGuest> movers = testbed.guests();
   std::erase_if(movers, [](const BenchGuest& guest) { return !guest.set->moves(); });
+  ASSIGN_OR_RETURN(const PageMaps maps, page_maps_of(testbed, movers));
   Footprint footprint;
-  ASSIGN_OR_RETURN(footprint.maps, page_maps_of(testbed, movers));
-  std::vector<std::string> names;
-  for (auto& [name, map] : footprint.maps) {
-    std::ranges::replace_if(
-        map, [&](FrameId frame) { return paid_for[raw(frame)]; }, kZeroFrame);
-    footprint.unshared_bytes += map.size() * kPageBytes;
-    names.push_back(name);
-  }
-  footprint.bytes = footprint.bytes_of(names);
-  return footprint;
-}
-
-uint64_t Footprint::bytes_of(const std::vector<std::string>& guests) const {
-  std::vector<bool> mapped{true};
-  for (const std::string& guest : guests) {
-    for (const FrameId frame : maps.at(guest)) {
-      if (raw(frame) >= mapped.size()) mapped.resize(2UL * raw(frame));
-      mapped[raw(frame)] = true;
+  for (const auto& [name, map] : maps) {
+    for (const FrameId frame : map) {
+      if (!paid_for[raw(frame)]) footprint.bytes += kPageBytes;
+      paid_for[raw(frame)] = true;
     }
+    footprint.unshared_bytes += map.size() * kPageBytes;
   }
-  return (std::ranges::count(mapped, true) - 1) * kPageBytes;  // The zero frame is free.
+  return footprint;
 }
 
 }  // namespace caravan

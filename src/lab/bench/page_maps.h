@@ -29,9 +29,6 @@ Result<Baseline> take_baseline(const Testbed& testbed);
 struct Footprint {
   uint64_t bytes = 0;           // As scenarios/README.md defines it.
   uint64_t unshared_bytes = 0;  // With a frame for every page.
-  PageMaps maps;                // A frame that the destination holds is the zero frame here.
-
-  uint64_t bytes_of(const std::vector<std::string>& guests) const;
 };
 
 // The guests may be running. Splits only add to a footprint, so this is never more than it will be

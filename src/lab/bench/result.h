@@ -8,7 +8,6 @@
 #include "lab/bench/client_crowd.h"
 #include "lab/bench/drain_meter.h"
 #include "lab/bench/page_maps.h"
-#include "lab/bench/power_cut.h"
 #include "lab/bench/weather_maker.h"
 #include "lab/bench/work_kept.h"
 #include "proto/model.pb.h"
@@ -46,13 +45,10 @@ struct BenchResult {
   Duration late_client_wait{};  // The longest, at the guests' first addresses as the drain ends.
   std::array<HostFigures, 2> hosts;  // By Testbed::kSource and kDestination.
 
-  std::optional<Survival> survival;  // Under a deadline.
-
   uint64_t pages_checked = 0;
   Duration verification_time{};
   std::vector<std::string> problems;  // The figures count only if there are none.
 
-  bool source_killed() const { return survival && survival->source_killed; }
   bool committed() const { return migration.state() == api::Migration::COMMITTED; }
   std::optional<double> over_floor() const {
     if (!committed() || !floor || *floor == 0s) return std::nullopt;

@@ -67,7 +67,6 @@ class StateCheck {
     for (const BenchGuest& guest : testbed_.guests()) RETURN_IF_ERROR(check_owner(guest));
     RETURN_IF_ERROR(examine_guests());
     for (const size_t host : {Testbed::kSource, Testbed::kDestination}) {
-      if (host == Testbed::kSource && result_.source_killed()) continue;
       add_templates(host);
       const Result<uint64_t> mapped = check_sharing(histories_[host]);
       result_.note(mapped.ok() ? check_accounts(testbed_.hosts()[host], *mapped) : mapped.status());
@@ -82,7 +81,7 @@ class StateCheck {
   };
 
   bool has_moved(const BenchGuest& guest) const {
-    return ((result_.committed() || result_.source_killed()) && guest.set->moves()) ||
+    return (result_.committed() && guest.set->moves()) ||
            std::ranges::count(result_.migration.committed_vms(), guest.name()) > 0;
   }
 

@@ -2,9 +2,6 @@
 
 #include <sys/stat.h>
 
-#include <algorithm>
-#include <thread>
-
 #include "control/client/apply.h"
 
 namespace caravan {
@@ -121,32 +118,14 @@ Status Testbed::among_clients(const std::function<Status()>& work) const {
   return (at_source ? network_->source() : network_->destination()).space->visit(work);
 }
 
-Status Testbed::bury_source() {
-  first_live_ = kDestination;
-  const Instant give_up_at =
-      Clock::now() + Duration(options_.migration.resume_within_ms() * 1ms) + 1min;
-  for (;; std::this_thread::sleep_for(50ms)) {
-    ASSIGN_OR_RETURN(const api::Host figures, destination().agent.get_host());
-    if (figures.vms_arriving() + figures.vms_in_doubt() == 0) break;
-    if (Clock::now() > give_up_at)
-      return error(Code::kDeadlineExceeded, "the destination still waits for its dead source");
-  }
-  ASSIGN_OR_RETURN(const AgentClient::Vms vms, destination().agent.list_vms());
-  std::erase_if(guests_, [&](const BenchGuest& guest) {
-    return std::ranges::count(vms, guest.name(), &api::Vm::name) == 0;
-  });
-  return ok();
-}
-
-Result<Testbed::Vms> Testbed::list_vms(bool moving) const {
+Result<Testbed::Vms> Testbed::list_vms() const {
   Vms all;
-  for (const BenchHost& host : live_hosts()) {
+  for (const BenchHost& host : hosts_) {
     ASSIGN_OR_RETURN(const AgentClient::Vms vms, host.agent.list_vms());
     for (const api::Vm& vm : vms) {
-      if (vm.host() != host.name()) continue;
-      const auto [known, fresh] = all.emplace(vm.name(), vm);
-      if (!fresh && !moving) return error(Code::kDataLoss, "both hosts claim {}", vm.name());
-      if (vm.steps() > known->second.steps()) known->second = vm;
+      if (vm.host() == host.name() && !all.emplace(vm.name(), vm).second) {
+        return error(Code::kDataLoss, "both hosts claim {}", vm.name());
+      }
     }
   }
   for (const BenchGuest& guest : guests_) {
@@ -163,7 +142,7 @@ Result<Testbed::Vms> Testbed::pause_vms() const {
 Status Testbed::resume_vms() const { return on_each_host(&AgentClient::resume_vms); }
 
 Status Testbed::check_agents_live() const {
-  for (const BenchHost& host : live_hosts()) {
+  for (const BenchHost& host : hosts_) {
     const Daemon& agent = cluster_->agent(host.name());
     if (agent.running()) continue;
     return error(Code::kInternal, "the agent of the {} has ended. Its log ends:\n{}", host.name(),
@@ -174,7 +153,7 @@ Status Testbed::check_agents_live() const {
 
 Status Testbed::on_each_host(Command command) const {
   ASSIGN_OR_RETURN(const Vms vms, list_vms());
-  for (const BenchHost& host : live_hosts()) {
+  for (const BenchHost& host : hosts_) {
     AgentClient::Names names;
     for (const auto& [name, vm] : vms) {
       if (vm.host() == host.name()) names.push_back(name);

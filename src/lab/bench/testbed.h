@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -59,14 +58,9 @@ class Testbed {
   // Calls `work` on a thread that is where the guests' clients are.
   Status among_clients(const std::function<Status()>& work) const;
 
-  // The source has been killed. This waits until the destination has settled every copy, and from
-  // then on `guests` are only those that it runs.
-  Status bury_source();
-  std::span<const BenchHost> live_hosts() const { return std::span(hosts_).subspan(first_live_); }
-
-  // These act on every VM of the live hosts. One that is `moving` may be seen on both.
+  // These act on every VM of both hosts.
   using Vms = std::map<std::string, api::Vm>;
-  Result<Vms> list_vms(bool moving = false) const;
+  Result<Vms> list_vms() const;
   Result<Vms> pause_vms() const;
   Status resume_vms() const;
 
@@ -88,7 +82,6 @@ class Testbed {
   std::unique_ptr<Network> network_;
   std::unique_ptr<Cluster> cluster_;
   std::vector<BenchHost> hosts_;
-  size_t first_live_ = kSource;
   std::vector<BenchGuest> guests_;
 };
 

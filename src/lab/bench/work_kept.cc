@@ -7,9 +7,9 @@
 
 namespace caravan {
 
-Result<StepCounts> count_steps(const Testbed& testbed, bool moving) {
+Result<StepCounts> count_steps(const Testbed& testbed) {
   const Instant asked = Clock::now();
-  ASSIGN_OR_RETURN(Testbed::Vms vms, testbed.list_vms(moving));
+  ASSIGN_OR_RETURN(Testbed::Vms vms, testbed.list_vms());
   return StepCounts{asked + (Clock::now() - asked) / 2, std::move(vms)};
 }
 

@@ -13,7 +13,7 @@ struct StepCounts {
   Testbed::Vms vms;
 };
 
-Result<StepCounts> count_steps(const Testbed& testbed, bool moving = false);
+Result<StepCounts> count_steps(const Testbed& testbed);
 
 // Over all guests: movers, stayers and residents. A guest with nothing due has kept it all.
 struct WorkKept {

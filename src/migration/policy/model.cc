@@ -21,8 +21,7 @@ double share_left(const Situation& now, const Guests& guests) {
 
 double frames_of(const Situation& now, const Guests& guests) {
   uint64_t frames = 0;
-  for (const GuestIndex guest : guests)
-    frames += now.guests[guest].shares + now.guests[guest].backlog;
+  for (const GuestIndex guest : guests) frames += now.guests[guest].backlog;
   return static_cast<double>(frames);
 }
 

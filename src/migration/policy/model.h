@@ -15,7 +15,7 @@
 
 namespace caravan::policy {
 
-// What the destination lacks of these guests. Under a deadline that includes their turns' shares.
+// What the destination lacks of these guests.
 double frames_of(const Situation& now, const Guests& guests);
 double writes_of(const Situation& now, const Guests& guests);
 void sort_lightest_first(const Situation& now, Guests& guests);

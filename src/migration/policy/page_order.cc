@@ -25,12 +25,6 @@ class List {
   void add_hot(std::span<const GuestIndex> guests) {
     for (int heat = kHottest; heat > 0; --heat) add(guests, heat);
   }
-  void add_shares(const Guests& guests) {
-    for (const GuestIndex guest : guests) {
-      if (now_.guests[guest].shares > 0) add(Shares{guest});
-    }
-  }
-  bool full() const { return pages_ >= room_; }
   PageSources take() { return std::move(sources_); }
 
  private:
@@ -58,27 +52,6 @@ PageSources next_pages(const Situation& now, const Queue& queue, size_t room, bo
   list.add(lacking, 0);
   for (int heat = 0; heat <= kHottest; ++heat) list.add(wave, heat);
   list.add(line, 0);
-  return list.take();
-}
-
-PageSources pages_in_turn(const Situation& now, const Guests& wave, size_t room) {
-  List list(now, room);
-  for (const GuestIndex guest : now.order) {
-    if (list.full()) break;
-    const GuestFigures& figures = now.guests[guest];
-    const bool leads_wave = !wave.empty() && guest == wave.front();
-    if (figures.held() || (!leads_wave && (figures.shares + figures.backlog == 0 ||
-                                           std::ranges::count(wave, guest) > 0)))
-      continue;
-    const Guests turn = leads_wave ? wave : Guests{guest};
-    if (figures.place == Place::kAway) {
-      list.add_hot(turn);
-      if (now.last_fault && now.last_fault->guest == guest) list.add(*now.last_fault);
-    }
-    list.add_shares(turn);
-    const int hottest = figures.place == Place::kAway ? 0 : kHottest;
-    for (int heat = 0; heat <= hottest; ++heat) list.add(turn, heat);
-  }
   return list.take();
 }
 

@@ -14,7 +14,6 @@ namespace caravan::policy {
 
 // The places that pages are taken from. A message is filled from each of a list in turn.
 struct Shares {
-  std::optional<GuestIndex> turn_of;  // Any, if it is empty.
   bool operator==(const Shares&) const = default;
 };
 struct PrivatePages {
@@ -40,10 +39,6 @@ struct Queue {
   std::span<const GuestIndex> line;
 };
 PageSources next_pages(const Situation& now, const Queue& queue, size_t room, bool follow_fault);
-
-// Under a deadline: each guest's shares and then its own pages, strictly in the Situation's order.
-// The guests of the wave count as one.
-PageSources pages_in_turn(const Situation& now, const Guests& wave, size_t room);
 
 // Right after a handover, the hottest pages may go by the control lane, and not behind the bulk
 // that is already queued.

@@ -34,7 +34,6 @@ class Planner {
   }
   // How many pages a second the guests on the source may add to the backlog, if there is a limit.
   virtual std::optional<double> ration(const Situation& now) const = 0;
-  virtual bool is_rationed(GuestIndex) const { return true; }
 
   virtual Mode mode() const = 0;
   // The guests whose wave has not begun.

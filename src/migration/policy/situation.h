@@ -3,7 +3,6 @@
 // All that the planner knows of a migration. These are plain figures, which the Exporter keeps up
 // to date and a test writes down.
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -39,13 +38,6 @@ struct GuestFigures {
   double writes_per_s = 0;
   double resends_per_s = 0;  // Of those, the ones that add to the backlog.
   double splits_per_s = 0;
-
-  // Under a deadline.
-  int64_t priority = 0;
-  uint32_t shares = 0;      // The unsent ones that it is the first in the order to need.
-  double frames_ahead = 0;  // What the host's other migrations send before its turn.
-
-  bool held() const { return place == Place::kHome && frames_ahead > 0; }
 };
 
 // Rates are in pages a second, before compression.
@@ -92,16 +84,6 @@ struct Situation {
   uint64_t pages_sent = 0;          // Private ones.
   std::optional<Fault> last_fault;  // Unless the copy has gone there since.
 
-  // Under a deadline.
-  Guests order;  // Of all the guests, once they are admitted.
-  Duration to_deadline{};
-
-  // Whether it is the turn of another of the host's migrations.
-  bool held() const {
-    const auto next = std::ranges::find(order, Place::kHome,
-                                        [&](GuestIndex guest) { return guests[guest].place; });
-    return next != order.end() && guests[*next].held();
-  }
   Guests at(Place place) const {
     return guests.where([&](const GuestFigures& guest) { return guest.place == place; });
   }

@@ -79,8 +79,8 @@ inline constexpr size_t kMostHandoversInATick = 64;
 
 // To waste less than this share of the link is not worth a loan, a smaller wave or a fault.
 inline constexpr double kWaste = 0.02;
-// A wave of several guests is at most this share of the drain. It is what a death at a deadline
-// loses, and it keeps the waves of a thousand forks so few that their audits keep up.
+// A wave of several guests is at most this share of the drain. It keeps
+// the waves of a thousand forks so few that their audits keep up.
 inline constexpr double kWaveShare = 0.02;
 // A backlog is gone before anybody has waited for it if it takes this part of the stall budget.
 inline constexpr int kNegligiblePartOfStall = 10;
@@ -125,20 +125,6 @@ inline constexpr double kLeastRationSaved = 4;
 // loan. The protocol gives up at kPatience.
 inline constexpr Duration kStuckUntilSlowed = 10s;
 inline constexpr Duration kStuckUntilStopped = 30s;
-
-// ---- A deadline. Shares are of the drain's time; journal/deadline.md has the measurements.
-
-// Guests are promised 80% of their work, and one that is hurried may do next to none for this long.
-inline constexpr double kHurriedShare = 0.12;
-// The forecast remembers the link's rate for this long, believes it after this long, and counts on
-// this much of it.
-inline constexpr Duration kForecastWindow = 1s;
-inline constexpr Duration kLeastForecastSample = 400ms;
-inline constexpr double kSteadyShare = 0.95;
-// A guest may just miss a round, and a round has three calls to the registry and a round trip of
-// the link. The time is for the disks and the processes on the way.
-inline constexpr int kCommitCalls = 8;
-inline constexpr Duration kCommitTime = 200ms;
 
 // ---- Messages of pages
 

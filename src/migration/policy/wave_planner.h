@@ -12,7 +12,7 @@
 
 namespace caravan::policy {
 
-// The plan for a migration without a deadline. model.h has the costs that it weighs.
+// The plan for a migration. model.h has the costs that it weighs.
 //
 // A page is sent twice only if it is written between its copy and its guest's handover. So:
 //

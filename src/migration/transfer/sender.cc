@@ -7,11 +7,10 @@
 
 namespace caravan {
 
-Sender::Sender(Hypervisor& host, const Group& group, bool sharing, bool in_turns)
+Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
     : host_(host),
       group_(group),
       sharing_(sharing),
-      in_turns_(in_turns),
       shares_(host.store()),
       backlogs_(group.size()),
       distrusted_(group.size()) {}
@@ -35,7 +34,7 @@ bool Sender::survey_some() {
   Survey survey;
   ++surveying_;
   host_.environment().concurrently(
-      [&] { survey = Survey::of(guest, memory, sharing_ ? &shares_ : nullptr, in_turns_); });
+      [&] { survey = Survey::of(guest, memory, sharing_ ? &shares_ : nullptr); });
   --surveying_;
   surveys_.emplace(guest, std::move(survey));
   while (auto next = surveys_.extract(GuestIndex{surveyed_})) take_in(std::move(next.mapped()));
@@ -48,7 +47,6 @@ void Sender::take_in(Survey survey) {
   disk_pages_.push_back(survey.disk_pages);
   mappings_.push_back(group_[guest]->memory().mapped_by_kernel() ? survey.breaks.count() + 1 : 0);
   backlogs_[guest] = std::move(survey.backlog);
-  if (in_turns_) mapped_.add(std::move(survey.shares));
   maps_of_.push_back(survey.maps.size());
   std::ranges::move(survey.maps, std::back_inserter(maps_));
   const FramesLocked locked(store_);
@@ -84,27 +82,6 @@ Status Sender::accept(const wire::Accept& accept) {
   host_.environment().concurrently([&] { unsent = shares_to_send(accept); });
   ASSIGN_OR_RETURN(unsent_shares_, std::move(unsent));
   return ok();
-}
-
-Sender::Order Sender::take_turns(absl::FunctionRef<Order(policy::Sharing)> choose) {
-  const std::vector<wire::Offer::Template> templates = [&] {
-    const FramesLocked locked(store_);
-    return shares_.templates();
-  }();
-  PerGuest<uint32_t> private_pages;
-  for (const Backlog& backlog : backlogs_) private_pages.push_back(backlog.size());
-  ShareTurns turns = std::exchange(mapped_, {});
-  Order order;
-  host_.environment().concurrently([&, unsent = unsent_shares_] {
-    policy::Sharing sharing = turns.sharing(unsent, templates);
-    for (const GuestIndex guest : sharing.guests.indexes())
-      sharing.guests[guest].private_frames = private_pages[guest];
-    order = choose(std::move(sharing));
-    turns.assign(order, unsent);
-    turns.rewind(unsent);
-  });
-  turns_ = std::move(turns);
-  return order;
 }
 
 Result<Bitmap> Sender::shares_to_send(const wire::Accept& accept) const {
@@ -176,7 +153,6 @@ void Sender::resume(const wire::Resumed& resumed) {
     if (lost.frames) take_back(*lost.frames);
     for (const wire::Pages& pages : lost.pages) distrust(pages);
   }
-  if (turns_) turns_->rewind(unsent_shares_);
   // Those stamps have all settled now, whether or not their maps have been installed.
   if (stamps_.settled() == 0) return;
   maps_of_.clear();
@@ -232,14 +208,6 @@ void Sender::Batch::add_shares() {
         take_run(sender_.unsent_shares_, sender_.share_cursor_, room_in_message());
     sender_.share_cursor_ = shares.last();
     add(shares);
-  }
-}
-
-void Sender::Batch::add_shares(GuestIndex turn_of) {
-  while (!full()) {
-    const std::optional<ShareId> next = sender_.turns_->take(turn_of);
-    if (!next) return;
-    if (sender_.unsent_shares_.erase(raw(*next))) add(NumberRun::of(raw(*next)));
   }
 }
 

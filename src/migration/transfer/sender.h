@@ -13,7 +13,6 @@
 #include "migration/transfer/message.h"
 #include "migration/transfer/packer.h"
 #include "migration/transfer/share_map.h"
-#include "migration/transfer/share_turns.h"
 #include "migration/transfer/stamps.h"
 #include "migration/transfer/survey.h"
 
@@ -33,7 +32,6 @@ class Sender {
 
     bool full() const { return size_ >= capacity_; }
     void add_shares();
-    void add_shares(GuestIndex turn_of);
     void add_pages(GuestIndex guest, int heat);
     // Each adds the page, unless that has been sent already or is of the other kind.
     void add_private_at(GuestIndex guest, PageNumber page);
@@ -67,9 +65,8 @@ class Sender {
     uint64_t pages_distrusted = 0;  // Likewise.
   };
 
-  // Without `sharing`, every page is sent and lands on its own. If guests go `in_turns`, the survey
-  // notes which shares each maps.
-  Sender(Hypervisor& host, const Group& group, bool sharing, bool in_turns = false);
+  // Without `sharing`, every page is sent and lands on its own.
+  Sender(Hypervisor& host, const Group& group, bool sharing);
 
   // Walks the next guest's pages while it runs, with the lock released. False if there is none, or
   // enough threads are at it.
@@ -80,9 +77,6 @@ class Sender {
   int64_t maps_left() const { return std::ssize(maps_); }
   void describe(wire::Offer& offer) const;
   Status accept(const wire::Accept& accept);  // It releases the lock.
-  // Then, for guests that go in turns: has `choose` put them in order, with the lock released.
-  using Order = std::vector<GuestIndex>;
-  Order take_turns(absl::FunctionRef<Order(policy::Sharing)> choose);
   bool pack_map(Message& message);
   // How many of the first guests the destination is known to have the tables of.
   uint32_t guests_mapped() const {
@@ -105,7 +99,6 @@ class Sender {
   void seek(GuestIndex guest, PageNumber page);
   bool is_shared(GuestIndex guest, PageNumber page) const;
   uint32_t shares_left() const { return unsent_shares_.count(); }
-  uint32_t shares_left(GuestIndex turn_of) const { return turns_ ? turns_->left(turn_of) : 0; }
   uint64_t frames_left() const;
   uint64_t footprint() const { return shares_found_ + private_pages_; }  // In memory.
   // Those that it has written.
@@ -131,7 +124,6 @@ class Sender {
   FrameStore& store_ = host_.store();
   const Group& group_;
   const bool sharing_;
-  const bool in_turns_;
 
   std::vector<uint32_t> mappings_;        // Of each guest, for the offer.
   std::map<GuestIndex, Survey> surveys_;  // Those that have overtaken an earlier one.
@@ -148,8 +140,6 @@ class Sender {
   ShareMap shares_;
   Bitmap unsent_shares_;
   uint32_t share_cursor_ = 0;
-  ShareTurns mapped_;  // Until it has an order, and becomes `turns_`.
-  std::optional<ShareTurns> turns_;
   PerGuest<Backlog> backlogs_;
   PerGuest<std::vector<PageNumber>> distrusted_;
   // Pages of the backlogs that were distrusted while they mapped a share or the zero frame.

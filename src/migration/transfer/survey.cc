@@ -19,8 +19,7 @@ void share_nothing(const GuestMemory& memory, uint32_t page, std::span<ShareId> 
 
 }  // namespace
 
-Survey Survey::of(GuestIndex guest, const GuestMemory& memory, ShareMap* shares,
-                  bool lists_shares) {
+Survey Survey::of(GuestIndex guest, const GuestMemory& memory, ShareMap* shares) {
   Survey survey;
   survey.backlog.grow_to(memory.pages(), memory.pages());
   std::array<ShareId, kEntriesPerHold> buffer{};
@@ -45,14 +44,12 @@ Survey Survey::of(GuestIndex guest, const GuestMemory& memory, ShareMap* shares,
         } else {
           writer.add(page, share);
           survey.breaks.add(raw(page), raw(share));
-          if (lists_shares) survey.shares.add(share);
         }
       }
     }
     writer.finish();
     survey.maps.push_back(map.SerializeAsString());
   }
-  survey.shares.sort();
   return survey;
 }
 

@@ -16,11 +16,9 @@ add_subdirectory(proto)
 foreach(folder
     base base/json base/http base/sha256
     security
-    hypervisor/memory hypervisor/disk hypervisor
-    hypervisor/process/abi hypervisor/process
-    hypervisor/simulated/scenario hypervisor/simulated/guest hypervisor/simulated
-    hypervisor/qemu/abi hypervisor/qemu/shim hypervisor/qemu/keeper hypervisor/qemu
-    hypervisor/kinds
+    hypervisor/memory hypervisor
+    hypervisor/process/abi hypervisor/simulated/scenario hypervisor/simulated/guest
+    hypervisor/process
     registry
     migration/protocol migration/transfer migration/policy migration/transport migration
     agent/web agent/host agent/daemon

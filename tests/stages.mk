@@ -7,7 +7,7 @@
 timed := env -u MAKEFLAGS -u MAKELEVEL ./dev stage
 spare := chrt --idle 0 $(timed)
 
-.PHONY: all build-release build-previous build-asan build-tsan build-fuzz build-image
+.PHONY: all build-release build-previous build-asan build-tsan build-fuzz
 all: fuzz lint mutants
 
 build-release:
@@ -23,11 +23,6 @@ build-fuzz: build-tsan
 lint: build-fuzz
 	@-$(spare) lint
 
-build-image:
-	@-$(timed) build-image
-boot-image: build-image build-release
-	@-$(timed) boot-image
-
 simulated: unit-release
 	@-$(spare) unit release -L simulated
 mutants: simulated
@@ -35,7 +30,7 @@ mutants: simulated
 
 unit-release: build-release
 	@-$(timed) unit release -LE simulated
-cluster-release: unit-release build-previous boot-image
+cluster-release: unit-release build-previous
 	@-$(timed) cluster release
 unit-asan: cluster-release build-asan
 	@-$(timed) unit asan

@@ -121,8 +121,6 @@ void add_rule_commands(Program& program);  // After the VMs'.
 void add_scenario_commands(Program& program);
 void add_template_commands(Program& program);
 void add_vm_commands(Program& program);
-void add_power_commands(Program& program, CLI::App& group);
-void add_console_command(Program& program, CLI::App& vm_group);
 void add_web_command(Program& program);
 
 }  // namespace caravan

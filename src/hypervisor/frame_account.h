@@ -14,8 +14,7 @@ class FrameAccount {
  public:
   virtual ~FrameAccount() = default;
 
-  // The pages below this still hold what they map. Any past the guest's own are its *overhead*:
-  // they stand for the memory that its hypervisor needs besides.
+  // The pages below this still hold what they map.
   virtual uint32_t pages_held() const = 0;
   // The frame that a page holds a reference to, or the zero frame if it holds none.
   virtual FrameId frame_held(PageNumber page) const = 0;

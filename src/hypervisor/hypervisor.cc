@@ -17,9 +17,9 @@ std::shared_ptr<Vm> Hypervisor::find(std::string_view name) const {
   return found == vms_.end() ? nullptr : found->second;
 }
 
-Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec, Vm* replaces) {
+Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
   RETURN_IF_ERROR(check_name("VM", spec.name));
-  if (find(spec.name).get() != replaces) {
+  if (vms_.contains(spec.name)) {
     return error(Code::kAlreadyExists, "this host already has a VM named '{}'", spec.name);
   }
   ASSIGN_OR_RETURN(std::unique_ptr<GuestInstance> instance, backend_.create(*this, spec));
@@ -28,7 +28,6 @@ Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec, Vm* replac
   metadata.id = spec.id;
   metadata.epoch = spec.epoch;
   metadata.standing = spec.standing;
-  if (replaces != nullptr) destroy(*replaces);
   return adopt(std::move(instance));
 }
 

@@ -42,7 +42,6 @@ class Hypervisor {
       : environment_(environment), store_(std::move(store)), backend_(backend) {}
 
   Environment& environment() { return environment_; }
-  const Backend& backend() const { return backend_; }
   FrameStore& store() { return *store_; }
 
   // Every copy that is here and not gone, whatever its standing.
@@ -52,9 +51,8 @@ class Hypervisor {
   // Every copy that holds frames, which includes those that are gone and not yet dismantled.
   std::vector<std::shared_ptr<Vm>> copies() const;
 
-  // A VM with no process yet, and every page on the zero frame. It ends the guest that it
-  // `replaces`, unless it fails.
-  Result<std::shared_ptr<Vm>> create(const GuestSpec& spec, Vm* replaces = nullptr);
+  // A VM with no process yet, and every page on the zero frame.
+  Result<std::shared_ptr<Vm>> create(const GuestSpec& spec);
   // Gives it a process, which stays stopped until Vm::start. It releases the lock meanwhile.
   Status launch(const std::shared_ptr<Vm>& vm);
   // For a backend: takes over a guest that an earlier agent left, whose name must be free.

@@ -16,7 +16,7 @@
 
 namespace caravan {
 
-// What a guest has done since its last checkpoint. GuestMemory::read_written gives the bytes.
+// What a guest has done since its last checkpoint. GuestMemory::read gives the written bytes.
 struct Checkpoint {
   // The pages that it used, written ones included, and a digest of what it first found in them. The
   // source's copy is as of the last checkpoint, so it must hold the same bytes.
@@ -41,15 +41,13 @@ class StagedCheckpoint {
   virtual ~StagedCheckpoint() = default;
 
   virtual void fill(std::span<const std::byte> bytes) = 0;
-  // Its disk has not taken them, so it must not be applied.
-  virtual bool failed() const { return false; }
   // Replaces the paused guest's pages and state: all of them or none, even if the agent is killed
   // meanwhile.
   virtual void apply() = 0;
 };
 
 // The capability to run on one host while another still owns the VM, and to be rolled back. A guest
-// that lacks it stays paused from its handover to the commit.
+// that lacks it, such as one with a writable disk, stays paused from its handover to the commit.
 //
 // What a loan costs is the time that the guest is paused for checkpoints, which Borrower measures.
 class Lending {
@@ -58,9 +56,6 @@ class Lending {
 
   virtual ~Lending() = default;
 
-  // A *heavy* guest stops for milliseconds at each checkpoint, and has a large state.
-  virtual bool heavy() const { return false; }
-
   // On the destination. The guest must be paused for the first two.
 
   // The guest as it is now is the base of its first checkpoint. Reads are hashed with `seed`.
@@ -68,10 +63,6 @@ class Lending {
   // It empties the dirty log.
   virtual Checkpoint take_checkpoint() = 0;
   virtual void end() = 0;
-  // It is about to be rolled back, so it must pause even if it waits for a page that never comes.
-  virtual void abandon() {}
-  // Once it has: the pages that were lost with that, whether or not it had written them.
-  virtual std::vector<PageNumber> pages_lost() const { return {}; }
 
   // On the source. It fails with RESOURCE_EXHAUSTED if there is no memory for the pages, and
   // otherwise only if the state is not one that this kind of guest saves.

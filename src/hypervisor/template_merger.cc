@@ -29,7 +29,7 @@ bool TemplateMerger::stops_at_once(Vm& vm) {
 }
 
 bool TemplateMerger::is_due(const Vm& vm) {
-  return vm.pages_merged < vm.memory().memory_pages() && is_idle_resident(vm);
+  return vm.pages_merged < vm.memory().pages() && is_idle_resident(vm);
 }
 
 void TemplateMerger::take_on(const std::vector<std::shared_ptr<Vm>>& vms) {
@@ -43,7 +43,7 @@ void TemplateMerger::take_on(const std::vector<std::shared_ptr<Vm>>& vms) {
   due_.clear();
   const FramesLocked locked(store_);
   if (store_.templates().has_claims()) return due_.assign(vms.begin(), vms.end());
-  for (const auto& vm : vms) vm->pages_merged = vm->memory().memory_pages();
+  for (const auto& vm : vms) vm->pages_merged = vm->memory().pages();
 }
 
 bool TemplateMerger::merge_some() {
@@ -61,7 +61,7 @@ bool TemplateMerger::merge_slice(const std::shared_ptr<Vm>& guest) {
   Pins own(store_);
   Pins indexed(store_);
   uint32_t next = vm.pages_merged;
-  const uint32_t end = std::min(next + kSliceEntries, memory.memory_pages());
+  const uint32_t end = std::min(next + kSliceEntries, memory.pages());
   while (next < end && pages.size() < kMostMergesInSlice) {
     const FramesLocked locked(store_);
     for (const uint32_t last = std::min(next + kEntriesPerHold, end);
@@ -70,7 +70,7 @@ bool TemplateMerger::merge_slice(const std::shared_ptr<Vm>& guest) {
       if (frame == kPrivatePage) continue;
       index.accept_claim(frame);
       const auto claim = index.origin_or_claim(frame);
-      if (!claim || index.origin(frame) || memory.mapped_by_kernel()) continue;
+      if (!claim || index.origin(frame)) continue;
       pages.push_back(PageNumber{next});
       own.add(frame);
       indexed.add(index.entries().at(claim->slot).frames[claim->page]);

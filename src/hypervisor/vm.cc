@@ -55,8 +55,8 @@ void Vm::run_ahead() {
 void Vm::end_loan(bool was_away) {
   if (was_away) {
     // They are from before the handover, and serving them now could split a page for nothing.
-    memory_->drop_faults();
-    awaits_process = !mortal() && (!alive() || execution_.dying());
+    memory_.drop_faults();
+    awaits_process = !alive() || execution_.dying();
   }
   execution_.set_expiry(kNever);
   output_.stop_redirecting();
@@ -100,13 +100,13 @@ void Vm::pause_or_resume() {
 }
 
 bool Vm::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) {
-  if (stopped()) return true;  // One that is still pausing may need a page to get that far.
+  if (execution_.run_state() != Execution::RunState::kRunning) return true;
   waiting_for_memory_ = false;
-  return memory_->serve_faults(resolve);
+  return memory_.serve_faults(resolve);
 }
 
 bool Vm::allow_write(PageNumber page, Access access, Reservation& reservation) {
-  const GuestMemory::Grant grant = memory_->allow_write(page, access, reservation);
+  const GuestMemory::Grant grant = memory_.allow_write(page, access, reservation);
   if (grant == GuestMemory::Grant::kNoFrame) waiting_for_memory_ = true;
   if (grant == GuestMemory::Grant::kSplit && execution_.prepared()) ++splits_;
   return grant != GuestMemory::Grant::kNoFrame;
@@ -127,8 +127,6 @@ std::string Vm::describe_activity() const {
     case Activity::kQuarantined:
       return "quarantined from a migration that etcd has forgotten, or whose other host failed "
              "or has the VM (see `caravan vm revive`)";
-    case Activity::kStarting:
-      return "being started";
     case Activity::kReviving:
       return "being revived";
     case Activity::kNone:

@@ -29,7 +29,7 @@ class Borrower {
   void tick(wire::Heartbeat& heartbeat);
   // With each handover: the largest checkpoint that the source can stage.
   void set_limit(uint32_t checkpoint_pages);
-  bool can_borrow(GuestIndex guest) const;
+  bool can_borrow() const;
   // Sets up a guest that is about to run on loan.
   void borrow(GuestIndex guest, uint32_t loan);
 
@@ -52,8 +52,6 @@ class Borrower {
 
   // The guest's loan is over. It keeps the limits that it has, for the caller to lift.
   void end(GuestIndex guest);
-  // The same, for one that has been told to pause, and will be rolled back.
-  void abandon(GuestIndex guest);
   // Drops what the paused guest has done since its last receipt, apart from the pages' bytes.
   // The replies that it holds stay held, since the source may have applied more than it has said.
   void roll_back(GuestIndex guest);
@@ -159,7 +157,6 @@ class Borrower {
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
   void describe_parts(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint) const;
-  void void_noise(wire::Checkpoints& checkpoints, const PageReaders& pages);
   void keep_hashes(const wire::Checkpoints& checkpoints, std::span<const uint64_t> hashes);
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, PageReaders& pages);
 

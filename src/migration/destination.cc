@@ -103,8 +103,6 @@ bool Destination::work() {
   if (is<Waiting>(protocol_.state().copy)) {
     if (host().dismantling() && now() - offered_at_ <= kDismantlingWait) return false;
     tell(Offered{});
-    const Status fit = ticket_.disks ? ticket_.disks->admit(importer_->offer()) : ok();
-    disks_fit_ = {fit.code(), message_of(fit)};
     pending_ = importer_->link();
   }
   return pending_ ? consider_offer() : importer_->work();
@@ -115,11 +113,9 @@ bool Destination::consider_offer() {
   wire::Accept accept = *std::exchange(pending_, std::nullopt);
   if (!is<Admitting>(protocol_.state().copy)) return true;
 
-  const Result<bool> reserved = [&]() -> Result<bool> {
-    if (!ticket_.refusal.empty()) return error(Code::kFailedPrecondition, "{}", ticket_.refusal);
-    RETURN_IF_ERROR(Status(disks_fit_.first, disks_fit_.second));
-    return importer_->admit(*accept.mutable_capacity());
-  }();
+  const Result<bool> reserved = ticket_.refusal.empty()
+                                    ? importer_->admit(*accept.mutable_capacity())
+                                    : error(Code::kFailedPrecondition, "{}", ticket_.refusal);
   if (reserved.ok() && !*reserved) {
     pending_ = std::move(accept);
     return false;
@@ -146,13 +142,8 @@ Status Destination::create_guests() {
   const wire::Offer& offer = importer_->offer();
   for (size_t i = 0; const wire::Offer::Guest& offered : offer.guests()) {
     const Ticket::Guest& known = ticket_.guests[i++];
-    Result<std::shared_ptr<Vm>> vm =
-        host().create({known.name, known.id, known.epoch, memory_pages(offered), offered.boot(),
-                       Standing::kArriving, &importer_->reservation()});
-    if (vm.ok() && (*vm)->memory().pages() != offered.pages()) {
-      host().destroy(**vm);
-      vm = protocol_error("VM {} has another disk than was offered", known.name);
-    }
+    const Result<std::shared_ptr<Vm>> vm = host().create(
+        {known.name, known.id, known.epoch, offered.pages(), offered.boot(), Standing::kArriving});
     if (!vm.ok()) {
       for (const auto& made : group()) host().destroy(*made);
       return vm.status();
@@ -162,7 +153,6 @@ Status Destination::create_guests() {
     (*vm)->provenance().template_name = known.template_name;
     (*vm)->set_paused(offered.paused());
   }
-  if (ticket_.disks) ticket_.disks->provide(group());
   borrower_.emplace(*this, *importer_);
   pulses_.emplace(*this, protocol_, *importer_, *borrower_);
   clients_.emplace(*this, protocol_, *importer_, *borrower_);
@@ -179,7 +169,7 @@ Status Destination::on_handover(const wire::Handover& handover) {
       const Status loaded = group()[guest]->execution().load_state(handed.state());
       if (!loaded.ok()) return protocol_error("{}", message_of(loaded));
     }
-    if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow(guest)))
+    if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow()))
       return protocol_error("VM {} cannot be lent like that", terms().name(guest));
     tell(HandedOver{guest, handed.loan(), handed.on_loan()});
   }
@@ -202,11 +192,6 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   heartbeat.set_registry_away(registry_away_);
-  if (ticket_.disks && beats()) heartbeat.set_base_arriving(ticket_.disks->take_progress());
-  for (const GuestIndex guest : group().indexes()) {
-    if (!at_end(protocol_.loan(guest)) && !group()[guest]->execution().ready())
-      heartbeat.add_guests_unready(raw(guest));
-  }
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->tick(heartbeat);
   wake(Duty::kWork);

@@ -23,18 +23,6 @@ namespace caravan {
 // to other migrations too.
 class Destination final : public Participant, public Reclaimable {
  public:
-  // Gives the guests their disks, which a migration then fills like their memory.
-  class Disks {
-   public:
-    virtual ~Disks() = default;
-    // Fails if the host has no room for them. It may release the lock.
-    virtual Status admit(const wire::Offer& offer) = 0;
-    // A guest does not boot until this has been done, in the background.
-    virtual void provide(const Group& group) = 0;
-    // Whether more of a base has come since the last call.
-    virtual bool take_progress() = 0;
-  };
-
   // What the registry says of the migration.
   struct Ticket {
     struct Guest {
@@ -51,7 +39,6 @@ class Destination final : public Participant, public Reclaimable {
     std::string refusal;        // Why this host takes no guests just now.
     uint64_t source_incarnation = 0;
     Duration resume_within{};
-    std::shared_ptr<Disks> disks;  // Null if the host keeps none.
   };
 
   Destination(Hypervisor& host, Ticket ticket, Wake wake);
@@ -138,7 +125,6 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<Clients> clients_;
   std::optional<Homecoming> homecoming_;
   Instant offered_at_{};
-  std::pair<Code, std::string> disks_fit_;
   uint64_t table_entries_ = 0;
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.

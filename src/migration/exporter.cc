@@ -54,18 +54,14 @@ void Exporter::send_offer() {
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
     vm.sample(source_.now());  // It may have begun to run since the host last looked.
-    guests_[guest].private_pages = pages_left(guest) - sender_.disk_pages(guest);
-    guests_[guest].once_shared = vm.memory().memory_pages() - private_pages(guest) + vm.splits();
-    situation_.guests[guest].pages = vm.memory().memory_pages() + sender_.disk_pages(guest);
-    situation_.footprint += sender_.disk_pages(guest);
-    situation_.guests[guest].lendable = vm.lending() != nullptr;
-    situation_.heavy |= vm.heavy();
+    guests_[guest].private_pages = pages_left(guest);
+    guests_[guest].once_shared = vm.memory().pages() - pages_left(guest) + vm.splits();
+    situation_.guests[guest].pages = vm.memory().pages();
     *offer_.add_growth() = growth(guest);
     offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
-  situation_.footprint += sender_.footprint();
+  situation_.footprint = sender_.footprint();
   situation_.max_stall = max_stall();
-  situation_.lendable = group_.lendable();
   if (!group_.lendable() ||
       policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0) {
     const char* const why = group_.lendable() ? "the source has no frames to spare for a loan"
@@ -293,10 +289,8 @@ void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
 bool Exporter::pack_queued(Message& message) {
   const std::shared_ptr<Selection> selection = sender_.packer().take();
   if (!selection) return false;
-  bool clean = false;
-  source_.host().environment().concurrently(
-      [&] { clean = sender_.packer().pack(*selection, message); });
-  return clean || may_send_noise(message);
+  source_.host().environment().concurrently([&] { sender_.packer().pack(*selection, message); });
+  return true;
 }
 
 void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
@@ -316,27 +310,12 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
   }
 }
 
-bool Exporter::may_send_noise(const Message& message) {
-  source_.check_disks();
-  if (protocol_.state().facts.trouble) return false;
-  // A lent guest would run on it. A live process gives noise only for a page that is out of date.
-  for (const wire::Pages& list : message.header.frames().private_pages()) {
-    const Vm& vm = *group_[GuestIndex{list.guest()}];
-    if (vm.runnable() || vm.is<copy_state::Gone>()) continue;
-    source_.tell(protocol::GiveUp{
-        fmt::format("the process of VM {} died on {}", vm.name(), source_.terms().source)});
-    return false;
-  }
-  return true;
-}
-
 // What can land while the destination builds its tables and starts the guests.
 policy::PageSources Exporter::early_pages(size_t room) const {
   policy::PageSources sources;
   if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
   sources.emplace_back(policy::Shares{});
-  const bool has_kernel_maps = std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
-  const uint32_t mapped = copies_ahead_ && !has_kernel_maps ? sender_.guests_mapped() : 0;
+  const uint32_t mapped = copies_ahead_ ? sender_.guests_mapped() : 0;
   for (uint32_t guest = 0; guest < mapped && room > 0; ++guest) {
     const size_t pages = pages_left(GuestIndex{guest});
     if (pages > 0) sources.emplace_back(policy::PrivatePages{GuestIndex{guest}, 0});
@@ -384,7 +363,7 @@ bool Exporter::pack_fetched(Message& message) {
     note_backlog(guest);
   }
   situation_.shares_left = sender_.shares_left();
-  return batch.pack(message) && (!batch.has_noise() || may_send_noise(message));
+  return batch.pack(message);
 }
 
 // It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.
@@ -404,9 +383,6 @@ void Exporter::describe(api::Migration& status) const {
   if (admitted()) status.set_strategy(planner_.strategy(situation_));
   if (!in<Surveying>())
     status.set_footprint_bytes(sender_.footprint() * kPageBytes - status.linked_bytes());
-  status.clear_disk_bytes();
-  for (const wire::Offer::Guest& guest : offer_.guests())
-    status.set_disk_bytes(status.disk_bytes() + guest.disk().written_pages() * kPageBytes);
   status.set_growth_bytes_per_s(static_cast<uint64_t>(offer_.splits_per_s() * kPageBytes));
   status.set_shared_frames_sent(sender_.counts().shares_sent);
   status.set_private_pages_sent(sender_.counts().pages_sent);

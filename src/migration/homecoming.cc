@@ -11,8 +11,7 @@ static_assert(kLongestLease < kLinger);
 
 void Homecoming::end_copy(GuestIndex guest) {
   Vm& vm = *destination_.group()[guest];
-  // The clients of a mortal guest are connected to the guest itself, and not to its process.
-  if (!borrower_.was_handed_over(guest) || !destination_.link_up() || vm.mortal())
+  if (!borrower_.was_handed_over(guest) || !destination_.link_up())
     return destination_.host().destroy(vm);
   const Instant now = destination_.now();
   destination_.host().retire(vm);

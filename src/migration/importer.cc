@@ -23,7 +23,6 @@ Importer::Importer(Participant& destination, const protocol::DestinationProtocol
 
 wire::Accept Importer::link() {
   wire::Accept accept = receiver_->link();
-  fit_ = receiver_->check_guests();
   describe_room(*accept.mutable_capacity());
   return accept;
 }
@@ -34,15 +33,14 @@ void Importer::describe_room(wire::Capacity& capacity) const {
   capacity.clear_residents();
   for (const auto& [name, vm] : host_.vms()) {
     if (vm->metadata().standing != Standing::kResident) continue;
-    if (const auto growth = policy::growth_of_resident(vm->splits_per_s(), vm->splits(),
-                                                       vm->memory().memory_pages()))
+    if (const auto growth =
+            policy::growth_of_resident(vm->splits_per_s(), vm->splits(), vm->memory().pages()))
       *capacity.add_residents() = *growth;
   }
 }
 
 Result<bool> Importer::admit(wire::Capacity& capacity) {
   describe_room(capacity);
-  RETURN_IF_ERROR(fit_);
   const FrameStore& store = host_.store();
   const policy::StoreFigures figures{store.cap(), store.reserved(), store.short_of_disk()};
   ASSIGN_OR_RETURN(const uint64_t frames,
@@ -210,7 +208,7 @@ Status Importer::land(const wire::Frames& frames, const Payload& payload) {
   RETURN_IF_ERROR(despite_pins([&] {
     Status landed;
     host_.environment().concurrently(
-        [&] { landed = receiver_->land(frames, payload, huge_pages()); });
+        [&] { landed = receiver_->land(frames, payload, &huge_pages_); });
     return landed;
   }));
   serve_landed();
@@ -358,7 +356,7 @@ bool Importer::audit_some() {
 
 void Importer::report_if_audited(GuestIndex guest) {
   if (!borrowed(guest) || untried_.contains(guest) || !audit_->complete(guest) ||
-      !group_[guest]->execution().state_loaded() || !digests_sent_.insert(raw(guest)))
+      !digests_sent_.insert(raw(guest)))
     return;
   // Checkpoints share the lane, and cannot wait for all of a large guest's.
   const wire::Digests all = audit_->digests(guest);

@@ -113,7 +113,6 @@ Status Participant::receive(Lane lane, const Message& message) {
 
 void Participant::tick() {
   check_liveness();
-  check_disks();
   // By then every stream that had anything to carry has carried it.
   if (link_up_ && unproven_since_ && now() - *unproven_since_ > 2 * kSilenceLimit) prove_link();
   beats_ = liveness_.beat(now());
@@ -171,16 +170,6 @@ void Participant::give_up_unless(const Status& status) {
   if (!status.ok()) tell(protocol::GiveUp{tidy_text(message_of(status))});
 }
 
-void Participant::check_disks() {
-  for (const Vm* const vm : with_disks_) {
-    if (const Status failure = vm->memory().take_disk_failure(); !failure.ok()) {
-      give_up(fmt::format("the disk of VM {} on {}: {}", vm->name(),
-                          sends_memory() ? terms_.source : terms_.destination,
-                          message_of(failure)));
-    }
-  }
-}
-
 wire::Header& Participant::send(Lane lane) {
   if (!link_up_) outbox(lane).clear();
   wake(lane == Lane::kControl ? Duty::kSendControl : Duty::kSendBulk);
@@ -194,7 +183,6 @@ void Participant::enlist(std::shared_ptr<Vm> vm) {
   vm->metadata().migration = id_;
   vm->metadata().attempt = 0;
   indexes_[vm.get()] = static_cast<GuestIndex>(group_.size());
-  if (vm->disk() != nullptr) with_disks_.push_back(vm.get());
   group_.push_back(std::move(vm));
 }
 

@@ -77,7 +77,6 @@ class Participant : public GuestObserver {
   void tell(protocol::Event event);
   // A failure ends the migration, with the message as its reason.
   void give_up_unless(const Status& status);
-  void check_disks();  // So does one of a guest's disk.
   void give_up(const std::string& reason) override { give_up_unless({Code::kAborted, reason}); }
   // Queues a message, for the caller to fill in.
   wire::Header& send(Lane lane = Lane::kControl);
@@ -173,7 +172,6 @@ class Participant : public GuestObserver {
   const Wake wake_;
   Group group_;
   std::unordered_map<const Vm*, GuestIndex> indexes_;
-  std::vector<const Vm*> with_disks_;
   Instant heard_at_{};
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.

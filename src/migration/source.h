@@ -8,7 +8,6 @@
 #include "migration/lender.h"
 #include "migration/participant.h"
 #include "migration/report.h"
-#include "migration/turns.h"
 
 namespace caravan {
 
@@ -84,9 +83,6 @@ class Source final : public Participant {
   protocol::Remaining remaining() const;
   void hear_of_progress(const wire::Heartbeat& heartbeat);
   bool stalled() const;
-  void mourn_those_at_home();
-  bool may_stand_together() const;
-  bool takes_turn(GuestIndex guest);
   void hand_over_due();
   void send_handover();
 
@@ -107,7 +103,6 @@ class Source final : public Participant {
   Exporter exporter_;
   Lender lender_;
   Report report_;
-  Turns turns_;
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
   wire::Handover handover_;     // Guests that pause together go in one message.
   wire::Ready there_;           // The guests' processes on the destination.

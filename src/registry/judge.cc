@@ -42,8 +42,6 @@ Ruling judge(const Copy& copy, const Evidence& evidence) {
   if (stopped) return {};
   if (evidence.tombstone && !exists)
     return {Ruling::kStop, "it has been deleted, by an order that is out of date"};
-  if (copy.powered_off() && evidence.spoken && !exists)
-    return {Ruling::kStop, "etcd has no record of it, so its disk is from an old state folder"};
 
   // The deletion of a host only guesses that its peer has the VM. If the host comes back and runs
   // it, their migration has said otherwise. If it has been deleted since, the peer has the
@@ -51,7 +49,7 @@ Ruling judge(const Copy& copy, const Evidence& evidence) {
   const bool guessed = exists && evidence.bequeathed && record.epoch() == vm.epoch() + 1;
   const bool outranked = exists && !here && record.epoch() >= vm.epoch() && !guessed;
   if (outranked || evidence.passed_over || (evidence.bequeathed && !exists)) {
-    if (copy.never_moved() && !copy.powered_off()) return {};  // There can be no other.
+    if (copy.never_moved()) return {};  // There can be no other.
     return {Ruling::kStop, "etcd has given it to another host"};
   }
 

@@ -41,10 +41,9 @@ Copy leaving() { return copy(Copy::LEAVING, "m-1"); }
 Copy in_round() { return copy(Copy::BUSY, "m-1"); }
 Copy stopped() { return copy(Copy::STOPPED); }
 Copy unsettled() { return copy(Copy::STOPPED, "m-1"); }
-Copy native(bool powered_off = false) {
+Copy native() {
   Copy native = resident();
   native.set_never_moved(true);
-  native.set_powered_off(powered_off);
   return native;
 }
 
@@ -99,8 +98,6 @@ TEST(Judge, WhatEtcdHasForgottenIsRecordedAgain) {
       {leaving(), {}, kWait},
       {stopped(), {}, kKeep},
       {stopped(), {.record = on("b", 1), .owner = kLacks}, kKeep},
-      {native(true), {.spoken = false}, kRecord},
-      {native(true), {}, kStop},
   });
 }
 
@@ -114,7 +111,6 @@ TEST(Judge, OfTwoCopiesTheEarlierIsStopped) {
       {resident(), {.passed_over = true}, kStop},
       {resident(), {.record = on("b", 4), .passed_over = true, .spoken = false, .recovering = true}, kStop},
       {native(), {.record = on("b", 6)}, kKeep},
-      {native(true), {.record = on("b", 6)}, kStop},
   });
 }
 

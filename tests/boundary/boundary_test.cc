@@ -1,6 +1,5 @@
 // The real Source and Destination, moving a kind of guest that the product does not have.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -221,26 +220,12 @@ TEST_F(BoundaryTest, GuestsThatCannotBeLentStayPausedUntilTheCommitAndArriveWhol
   expect_guests_whole_on(to);
 }
 
-class MixedGroup : public BoundaryTest, public testing::WithParamInterface<Options::Mode> {};
-INSTANTIATE_TEST_SUITE_P(InEveryMode, MixedGroup,
-                         testing::Values(Options::AUTO, Options::PRECOPY, Options::RELAY,
-                                         Options::POSTCOPY));
-
-TEST_P(MixedGroup, AGuestThatCannotBeLentLeavesAfterTheOthersHavePassedTheirAudits) {
+TEST_F(BoundaryTest, OneGuestThatCannotBeLentKeepsItsGroupFromALoan) {
   add_guest("one", HeapGuest::kLendable);
   add_guest("two", "");
-  bool audited = false;
-  std::vector<bool> loans;
-  tamper = [&](const Message& message) {
-    audited |= message.header.has_digests();
-    for (const auto& handed : message.header.handover().guests()) {
-      EXPECT_EQ(handed.guest() == 1, audited);
-      loans.push_back(handed.on_loan());
-    }
-  };
-  begin(GetParam());
+  begin(Options::POSTCOPY);
   EXPECT_EQ(finish().state(), api::Migration::COMMITTED);
-  EXPECT_EQ(loans, std::vector({true, false}));
+  EXPECT_EQ(writes_on_loan, 0);
   expect_guests_whole_on(to);
 }
 
@@ -344,26 +329,6 @@ TEST_F(BoundaryTest, ACopyGoesOnOverOneLinkAfterAnother) {
   EXPECT_EQ(status.pages_verified(), 2 * kPages);
   EXPECT_EQ(status.shared_frames_resent(), 0);
   expect_guests_whole_on(to);
-}
-
-// See journal/open.md. A mortal guest's private pages die with its process, as QEMU's do.
-using KnownDefect = BoundaryTest;
-
-TEST_F(KnownDefect, ALentMortalGuestOutlivesItsProcessOnTheSource) {
-  add_guest("one", HeapGuest::kLendable);
-  tamper = drop_digests;
-  begin(Options::POSTCOPY);
-  ASSERT_TRUE(run_until([&] { return writes_on_loan >= 100; }));
-  writing = false;
-  Vm& home = *group.front();
-  HeapGuest::of(home).make_mortal();
-  home.execution().kill();
-  from.guest_exited(home);
-  source->tell(GiveUp{"cancelled"});
-  finish();
-
-  const bool survives = to.find("one") != nullptr || home.whole();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(survives), "survives");
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 PROCESS = "src/hypervisor/process/"
-BACKENDS = (PROCESS, "src/hypervisor/simulated/", "src/hypervisor/qemu/", "src/hypervisor/kinds/")
+BACKENDS = (PROCESS, "src/hypervisor/simulated/")
 INSIDES = tuple(
     f"{PROCESS}abi/{name}.h"
     for name in ("control_block", "dirty_log", "gate", "guest_region", "page_table", "read_set")

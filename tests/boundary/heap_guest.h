@@ -35,7 +35,6 @@ class HeapGuest final : public GuestInstance,
 
   // What its process does.
   void launch() { alive_ = true; }
-  void make_mortal() { mortal_ = true; }
   void notice_time();
   // Stores a value in a page and in its state, and replies. False if it cannot just now.
   bool write(PageNumber page, uint8_t value);
@@ -66,7 +65,6 @@ class HeapGuest final : public GuestInstance,
   bool booted() const override { return alive_; }
   int pid() const override { return 1; }
   void kill() override { alive_ = false; }
-  bool memory_outlives_process() const override { return !mortal_; }
   void ask_for_life(bool) override {}
   bool has_shown_life() const override { return alive_; }
   bool prepared() const override { return true; }
@@ -146,7 +144,6 @@ class HeapGuest final : public GuestInstance,
   Provenance provenance_{};
 
   bool alive_ = false;
-  bool mortal_ = false;
   RunState run_state_ = RunState::kPaused;
   Instant pauses_at_{};
   Instant lease_end_;

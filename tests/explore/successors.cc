@@ -20,7 +20,6 @@ std::vector<Successor> World::Explorer::run() && {
   registry();
   time();
   operators();
-  power_cuts();
   return std::move(found_);
 }
 

@@ -1,4 +1,4 @@
 caravan_library(daemon
-  USES caravan::host caravan::kinds caravan::templates_proto caravan::web
+  USES caravan::host caravan::scenario caravan::process caravan::templates_proto caravan::web
        ${GRPC_REFLECTION} PkgConfig::prometheus)
 target_compile_definitions(caravan_daemon PUBLIC CARAVAN_VERSION="${PROJECT_VERSION}")

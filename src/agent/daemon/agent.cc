@@ -17,19 +17,16 @@
 #include "agent/daemon/ports.h"
 #include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
-#include "agent/host/disk_custody.h"
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
 #include "agent/host/sync_loop.h"
 #include "agent/host/template_reports.h"
 #include "agent/host/unmade_vms.h"
-#include "agent/host/vm_disks.h"
 #include "base/process.h"
 #include "base/random.h"
 #include "base/signals.h"
 #include "base/threads.h"
 #include "base/units.h"
-#include "hypervisor/kinds/kinds.h"
 #include "hypervisor/process/orphans.h"
 #include "registry/backoff.h"
 #include "registry/hosts_service.h"
@@ -247,14 +244,6 @@ bool every_vm_has_a_process(Host& host) {
   quit(ok());
 }
 
-[[noreturn]] void keep_disks(Host& host, const Templates& templates) {
-  for (;; host.platform.sleep(500ms)) {
-    claim_moved_disks(host).IgnoreError();
-    host.disks->tend();
-    host.disks->bases().keep_only([&] { return templates.disks(); });
-  }
-}
-
 // Settles what the last agent left, and only then takes commands and migrations.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
                         GuestPorts& guest_ports, Orphans& orphans, EventLog& events,
@@ -303,7 +292,6 @@ bool every_vm_has_a_process(Host& host) {
   host.platform.spawn("templates", [&] {
     while (true) host.platform.sleep(templates.repair_files());
   });
-  host.platform.spawn("disks", [&] { keep_disks(host, templates); });
   keep_spare_threads(kThreadsOfAMigration);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
                format_frames(host.store().cap()));
@@ -357,7 +345,7 @@ Status run_agent(const AgentOptions& options) {
   NativePlatform platform(tls);
   NativeLock lock;
   GuestPorts guest_ports(options.listen, options.guest_ports);
-  GuestProcesses processes(all_kinds(options.bridge), lock, store->arena(), spawner, guest_ports);
+  GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
   Hypervisor hypervisor(lock, std::move(store), processes);
   {
     const Locked locked(lock);
@@ -366,9 +354,7 @@ Status run_agent(const AgentOptions& options) {
     record.set_memory_cap_bytes(hypervisor.store().cap() * kPageBytes);
   }
   std::thread([&] { processes.serve(hypervisor); }).detach();
-  VmDisks disks(lock, hypervisor, options.state_dir, options.name, base_named_by);
   resume_guests_without_leave(platform, lock, hypervisor);
-  disks.load();
 
   // The residents are served from here on. All else waits for etcd.
   if (!self.ok())
@@ -384,7 +370,6 @@ Status run_agent(const AgentOptions& options) {
             guest_log(options),
             options.security,
             &unmade};
-  host.disks = &disks;
   if (!self.ok()) give_up_name(host, self.status());
   serve(options, host, ports, guest_ports, orphans, events, notices, uptime, endings);
 }

@@ -4,22 +4,10 @@
 
 #include <set>
 
-#include "agent/daemon/real_guests.h"
 #include "agent/host/quarantine.h"
 
 namespace caravan {
 namespace {
-
-void describe_power(const Vm& vm, api::Vm& description) {
-  if (vm.powered_off()) {
-    description.set_state(api::Vm::STOPPED);
-  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFull) {
-    description.set_state(api::Vm::PAUSED);
-    description.set_note("its host's disk is full; it goes on once the state folder has room");
-  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFailed) {
-    description.set_note("its host's disk has lost writes; mend that, and `caravan vm reboot` it");
-  }
-}
 
 api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) REQUIRES(host_lock) {
   api::Vm description;
@@ -29,14 +17,13 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   description.set_address(vm.output().address().to_string());
   description.set_pid(vm.pid());
   description.set_steps(vm.execution().steps());
-  description.set_pages(vm.memory().ram_pages());
+  description.set_pages(vm.memory().pages());
   description.set_template_(vm.provenance().template_name.str());
   description.set_waiting_for_memory(vm.waiting_for_memory());
   if (!vm.alive() && vm.awaits_process) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note("its memory is whole, and it waits for a process; see its agent's log");
   }
-  if (vm.disk() != nullptr) describe_power(vm, description);
   if (is_quarantined(vm)) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.describe_activity());
@@ -49,7 +36,6 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
       if ((*outbound)->dry_run()) description.clear_migration();  // No command could find it.
     }
   }
-  if (const auto own = vm.instance().own_address()) description.set_address(own->to_string());
   return description;
 }
 
@@ -88,7 +74,6 @@ api::Host describe_host(const Host& host) {
   description.set_store_path(
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
-  description.set_vms_real(list_real_guests(host.hypervisor).guests_size());
   description.set_vms_lost(host.vms_lost);
   const auto count = [&](Standing standing) REQUIRES(host_lock) {
     return host.hypervisor
@@ -102,9 +87,8 @@ api::Host describe_host(const Host& host) {
   description.set_vms(host.hypervisor.vms().size() - description.vms_arriving());
   for (const auto& vm : host.hypervisor.select(is_quarantined))
     description.add_vms_set_aside(vm->name());
-  for (const auto& [name, vm] : host.hypervisor.vms()) {
-    description.set_vm_pages(description.vm_pages() + vm->memory().memory_pages());
-  }
+  for (const auto& [name, vm] : host.hypervisor.vms())
+    description.set_vm_pages(description.vm_pages() + vm->memory().pages());
   description.set_pid(::getpid());
   return description;
 }
@@ -132,7 +116,7 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
       api::Vm& unborn = *list.add_vms();
       unborn.set_name(name);
       unborn.set_host(host.name());
-      unborn.set_pages(vm->memory().ram_pages());
+      unborn.set_pages(vm->memory().pages());
       unborn.set_state(api::Vm::UNKNOWN);
       unborn.set_note("it is being created");
     }

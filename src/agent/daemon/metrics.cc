@@ -30,8 +30,7 @@ void add_memory(Scrape& scrape, const api::Host& host, const api::Census& census
 }
 
 void add_vms(Scrape& scrape, const api::Host& host, const api::VmList& list) {
-  for (const api::Vm::State state :
-       {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING, api::Vm::STOPPED}) {
+  for (const api::Vm::State state : {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING}) {
     scrape.gauge("vms", "VMs on this host.", std::ranges::count(list.vms(), state, &api::Vm::state),
                  {{"state", enum_name(state)}});
   }

@@ -2,13 +2,13 @@
 
 #include <thread>
 
-#include "agent/daemon/disk_stream.h"
 #include "base/random.h"
 #include "base/resources.h"
 #include "base/threads.h"
 #include "migration/protocol/timing.h"
 
 namespace caravan {
+
 // The lock is held for less time than it takes to wake a thread. If waiters slept at once, each
 // would hold up the next by that long, and the lock would pass only some 20,000 times a second.
 void NativeLock::acquire(bool background) {
@@ -93,10 +93,6 @@ Result<std::shared_ptr<Carrier>> NativePlatform::dial(const Peer& peer, const wi
   const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
   RETURN_IF_ERROR(caravan::dial(*link, peer, hello, bulk_streams, tls_, kSilenceLimit));
   return link;
-}
-
-Result<BaseStream> NativePlatform::fetch_base(const Peer& peer, const BaseOrder& order) {
-  return caravan::fetch_base(peer, order, tls_);
 }
 
 }  // namespace caravan

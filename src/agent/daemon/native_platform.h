@@ -62,7 +62,6 @@ class NativePlatform final : public Platform {
   uint64_t fresh_seed() override;
   Result<std::shared_ptr<Carrier>> dial(const Peer& peer, const wire::Hello& hello,
                                         size_t bulk_streams) override;
-  Result<BaseStream> fetch_base(const Peer& peer, const BaseOrder& order) override;
 
  private:
   const TlsContext tls_;

@@ -14,8 +14,8 @@ ApiServer::Grants calls_by_role() {
   const auto looking = with(
       {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"},
       {"GetHost", "GetCensus", "CheckHost", "ListVms", "GetPageMap", "Survey", "WatchMigration"});
-  const auto draining = with(looking, {"ListRealGuests", "CheckGuests", "CheckTemplates",
-                                       "StartMigration", "SetMigration", "CancelMigration"});
+  const auto draining =
+      with(looking, {"CheckTemplates", "StartMigration", "SetMigration", "CancelMigration"});
   return {{Principal::Role::kViewer, looking}, {Principal::Role::kDrainer, draining}};
 }
 

@@ -5,19 +5,16 @@
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
-#include "agent/daemon/disk_stream.h"
-#include "agent/daemon/real_guests.h"
 #include "agent/daemon/roles.h"
-#include "agent/host/console.h"
 #include "agent/host/dump.h"
-#include "agent/host/power.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/reconciler.h"
-#include "agent/host/vm_disks.h"
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
 #include "base/units.h"
 #include "hypervisor/recount.h"
+#include "hypervisor/simulated/scenario/layout.h"
+#include "hypervisor/simulated/scenario/workload_spec.h"
 #include "security/api_server.h"
 #include "security/grpc_security.h"
 
@@ -37,6 +34,20 @@ api::Names names_in(const api::VmOrder& order) {
 std::string summary(const api::StartMigrationRequest& request, const api::Migration& started) {
   return fmt::format("{} VMs to {}{}", started.vms_size(), request.destination(),
                      request.options().dry_run() ? ", as a dry run" : "");
+}
+
+// A guest that cannot boot only exits, and its caller would not hear why.
+Status check_bootable(const api::CreateVmsRequest& request, const Templates& templates) {
+  for (const auto& guest : request.guests())
+    RETURN_IF_ERROR(parse_boot_string(guest.boot()).status());
+  const api::TemplateList list = templates.list();
+  for (const api::Template& each : list.templates()) {
+    if (each.name() == request.template_name() && each.pages() < kMinGuestPages) {
+      return invalid("a VM needs at least {} pages, and template {} has {}", kMinGuestPages,
+                     each.name(), each.pages());
+    }
+  }
+  return ok();
 }
 
 // A VM that is being made holds its name here, which would keep out the VM that really has it.
@@ -187,16 +198,10 @@ grpc::Status Service::CreateTemplate(Context* context,
                                      grpc::ServerReader<api::TemplatePiece>* reader,
                                      api::Template* reply) {
   std::string name;
-  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Template> {
-    const auto read = [&](api::TemplatePiece& piece) { return reader->Read(&piece); };
-    std::optional<api::TemplatePiece> first;
-    if (!read(first.emplace())) return invalid("a template needs a header");
-    name = first->header().name();
-    ASSIGN_OR_RETURN(const disk::Bases::Hold disk,
-                     take_uploaded_disk(host_->disks->bases(), first->header(), read));
+  const grpc::Status outcome = serve(context, reply, [&] {
     return templates_->create([&](api::TemplatePiece& piece) {
-      if (!first) return read(piece);
-      piece = *std::exchange(first, {});
+      if (!reader->Read(&piece)) return false;
+      if (name.empty()) name = piece.header().name();
       return true;
     });
   });
@@ -246,6 +251,7 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
     std::vector<records::Vm> made;
     const auto called_off = [&] { return context->IsCancelled(); };
     const auto create = [&]() -> Status {
+      RETURN_IF_ERROR(check_bootable(*request, *templates_));
       ASSIGN_OR_RETURN(made, create_vms(*host_, *request, called_off));
       return ok();
     };
@@ -308,12 +314,6 @@ grpc::Status Service::ResumeVms(Context* context, const api::VmOrder* request, a
   return record(context, {"resume", listed(request->names())}, outcome);
 }
 
-grpc::Status Service::SwitchPower(Context* context, const api::PowerOrder* request, api::Empty*) {
-  const char* const action = !request->on() ? "stop" : request->off() ? "reboot" : "start";
-  return record(context, {action, listed(request->names())},
-                serve(context, [&] { return switch_power(*host_, *request); }));
-}
-
 grpc::Status Service::UndoOrder(Context* context, const api::VmOrder* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
     return after_dry_runs(*host_, *migrations_, [&] { return pauses_.undo(*host_, *request); });
@@ -329,10 +329,7 @@ grpc::Status Service::CheckDeletion(Context* context, const api::Names* request,
 
 grpc::Status Service::DeleteVms(Context* context, const api::VmOrder* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
-    RETURN_IF_ERROR(
-        after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); }));
-    host_->disks->tend();
-    return ok();
+    return after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); });
   });
   return record(context, {"delete", listed(request->names())}, outcome);
 }
@@ -361,39 +358,6 @@ grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
         return writer->Write(chunk);
       });
     });
-  });
-}
-
-grpc::Status Service::OpenConsole(
-    Context* context, grpc::ServerReaderWriter<api::ConsoleReply, api::ConsoleRequest>* stream) {
-  api::ConsoleRequest request;
-  api::ConsoleReply reply;
-  std::optional<ConsoleSession> session;
-  const auto exchange = [&] {
-    if (!session) session.emplace(*host_);
-    return session->exchange(request);
-  };
-  if (!stream->Read(&request)) return grpc::Status::OK;
-  // It is recorded as it opens, since it may stay open for days.
-  grpc::Status outcome =
-      record(context, {"console", "VM " + request.name()}, serve(context, &reply, exchange));
-  while (outcome.ok() && stream->Write(reply) && stream->Read(&request))
-    outcome = serve(context, &reply, exchange);
-  return outcome;
-}
-
-grpc::Status Service::ListRealGuests(Context* context, const api::Empty*, api::Census* reply) {
-  return serve(context, reply, [&]() -> Result<api::Census> {
-    const Locked locked(host_->lock);
-    return list_real_guests(host_->hypervisor);
-  });
-}
-
-grpc::Status Service::CheckGuests(Context* context, const api::Census* request,
-                                  api::Census* reply) {
-  return serve(context, reply, [&]() -> Result<api::Census> {
-    const Locked locked(host_->lock);
-    return check_guests(host_->hypervisor, host_->name(), *request);
   });
 }
 

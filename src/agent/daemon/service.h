@@ -56,16 +56,11 @@ class Service final : public api::Agent::Service {
   grpc::Status GetWorkload(Context*, const api::Name*, api::Workload*) override;
   grpc::Status PauseVms(Context*, const api::VmOrder*, api::VmList*) override;
   grpc::Status ResumeVms(Context*, const api::VmOrder*, api::VmList*) override;
-  grpc::Status SwitchPower(Context*, const api::PowerOrder*, api::Empty*) override;
   grpc::Status UndoOrder(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status CheckDeletion(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DeleteVms(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status GetPageMap(Context*, const api::Name*, Writer<api::Chunk>*) override;
-  grpc::Status OpenConsole(
-      Context*, grpc::ServerReaderWriter<api::ConsoleReply, api::ConsoleRequest>*) override;
-  grpc::Status ListRealGuests(Context*, const api::Empty*, api::Census*) override;
-  grpc::Status CheckGuests(Context*, const api::Census*, api::Census*) override;
   grpc::Status Survey(Context*, const api::Names*, api::Census*) override;
   grpc::Status StartMigration(Context*, const api::StartMigrationRequest*,
                               api::Migration*) override;

@@ -56,17 +56,6 @@ TEST_F(Namesake, GainsNothingByVmsOtherThanTheHosts) {
   EXPECT_THAT(message_of(refusal), testing::Not(testing::HasSubstr("host delete")));
 }
 
-TEST_F(Namesake, IsNotToldToDeleteTheHostWhileItHasDisks) {
-  must(registry_.add_vms(a_, group_on(a_, 1)));
-  std::filesystem::create_directory(folder_.path() / "a.vms");
-  EXPECT_THAT(starts(Whereabouts::kSilentElsewhere),
-              FailsWith(Code::kAlreadyExists, "host delete"));
-  std::filesystem::create_directory(folder_.path() / "a.vms/1");
-  const Status refusal = starts(Whereabouts::kSilentElsewhere);
-  EXPECT_THAT(refusal, FailsWith(Code::kAlreadyExists, "would delete the disks"));
-  EXPECT_THAT(message_of(refusal), testing::Not(testing::HasSubstr("host delete")));
-}
-
 TEST_F(Namesake, IsNoneIfItHasOneOfTheHostsVmsAndHasLostAnother) {
   auto vms = group_on(a_, 2);
   vms[1].set_uid(2);

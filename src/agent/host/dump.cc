@@ -26,7 +26,7 @@ class Fork final : public Reclaimable {
   Status take(Vm& vm) REQUIRES(host_lock) {
     GuestMemory& memory = vm.memory();
     Instant lapses_at = prolong_stop(host_, vm);
-    for (uint32_t first = 0; first < memory.memory_pages() && !gave_way_; first += kChunkPages) {
+    for (uint32_t first = 0; first < memory.pages() && !gave_way_; first += kChunkPages) {
       RETURN_IF_ERROR(add(memory, first));
       // The guest goes on by itself, so this is what shows that the fork is of one moment.
       if (host_.lock.now() >= lapses_at || !vm.stopped())
@@ -85,7 +85,7 @@ class Fork final : public Reclaimable {
 
  private:
   Status add(GuestMemory& memory, uint32_t first) {
-    std::vector<FrameId> frames(std::min(kChunkPages, memory.memory_pages() - first));
+    std::vector<FrameId> frames(std::min(kChunkPages, memory.pages() - first));
     memory.identify(PageNumber{first}, frames);
     for (uint32_t i = 0; i < frames.size(); ++i) {
       if (frames[i] != kPrivatePage) continue;
@@ -104,29 +104,19 @@ class Fork final : public Reclaimable {
   bool gave_way_ = false;
 };
 
-// A VM that is not paused goes on by itself at `lapses_at`.
-Status stream_in_place(Host& host, const Vm& vm, Instant lapses_at, const ChunkWriter& write)
-    REQUIRES(host_lock) {
+// The VM must be paused.
+Status stream_in_place(Host& host, const Vm& vm, const ChunkWriter& write) REQUIRES(host_lock) {
   const GuestMemory& memory = vm.memory();
   Status written;
-  for (uint32_t next = 0; next < memory.ram_pages() && written.ok();) {
-    std::vector<PageNumber> pages(std::min(kChunkPages, memory.ram_pages() - next));
+  for (uint32_t next = 0; next < memory.pages() && written.ok();) {
+    std::vector<PageNumber> pages(std::min(kChunkPages, memory.pages() - next));
     for (PageNumber& page : pages) page = PageNumber{next++};
     const std::unique_ptr<PageReader> reader = memory.read(pages);
     host.lock.unlocked([&] {
       api::Chunk chunk;
       chunk.mutable_data()->resize(pages.size() * kPageBytes);
       reader->copy_to(std::as_writable_bytes(std::span(*chunk.mutable_data())));
-      if (reader->failed()) {
-        written = error(Code::kDataLoss, "the process of VM {} has died", vm.name());
-      } else if (host.lock.now() >= lapses_at) {
-        written =
-            error(Code::kAborted,
-                  "the dump is incomplete: VM {0} has run on; run `caravan vm pause {0}` first",
-                  vm.name());
-      } else {
-        written = check_written(write(chunk));
-      }
+      written = check_written(write(chunk));
     });
   }
   return written;
@@ -138,9 +128,7 @@ Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
   const Locked locked(host.lock);
   Fork fork(host);
   RETURN_IF_ERROR(with_vm_stopped(host, name, Activity::kDumping, [&](Vm& vm) REQUIRES(host_lock) {
-    const Instant lapses_at = prolong_stop(host, vm);
-    const bool forks = lapses_at != kNever && !vm.memory().mapped_by_kernel();
-    return forks ? fork.take(vm) : stream_in_place(host, vm, lapses_at, write);
+    return prolong_stop(host, vm) == kNever ? stream_in_place(host, vm, write) : fork.take(vm);
   }));
   return fork.stream(name, write);
 }

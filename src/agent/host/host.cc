@@ -32,19 +32,13 @@ Result<std::shared_ptr<Vm>> Host::idle(const std::string& vm) const {
                found->describe_activity());
 }
 
-Status Host::check_on(const Vm& vm) {
-  if (!vm.powered_off()) return ok();
-  return error(Code::kFailedPrecondition, "VM {0} is stopped; see `caravan vm start {0}`",
-               vm.name());
-}
-
 records::Vm Host::record_of(const Vm& vm) const {
   records::Vm record;
   record.set_name(vm.name());
   record.set_host(name());
   record.set_uid(raw(vm.metadata().id));
   record.set_epoch(raw(vm.metadata().epoch));
-  record.set_pages(vm.memory().ram_pages());
+  record.set_pages(vm.memory().pages());
   record.set_template_name(vm.provenance().template_name.str());
   return record;
 }

@@ -19,8 +19,6 @@ namespace caravan {
 
 class Reconciler;
 
-class VmDisks;
-
 // What every part of a running agent works with. It lasts as long as the process.
 struct Host {
   Platform& platform;
@@ -32,7 +30,6 @@ struct Host {
   const std::filesystem::path guest_log;
   const Security security;
   Folder* const unmade = nullptr;  // For the notes of unmade_vms.h, if it keeps any.
-  VmDisks* disks = nullptr;        // A simulated host has none.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
 
@@ -58,8 +55,6 @@ struct Host {
   Result<std::shared_ptr<Vm>> owned(const std::string& vm) const REQUIRES(host_lock);
   // The same, but FAILED_PRECONDITION if it is busy.
   Result<std::shared_ptr<Vm>> idle(const std::string& vm) const REQUIRES(host_lock);
-  // FAILED_PRECONDITION if it is powered off.
-  static Status check_on(const Vm& vm);
   records::Vm record_of(const Vm& vm) const;
   Status out_of_memory(const std::string& what, uint64_t frames) const;
 };

@@ -6,7 +6,6 @@
 #include <set>
 #include <utility>
 
-#include "agent/host/arriving_disks.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/settlement.h"
 #include "base/json/json.h"
@@ -83,8 +82,6 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   Destination::Ticket ticket =
       ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket();
   ticket.source_incarnation = hello.source_incarnation();
-  if (host_.disks != nullptr)
-    ticket.disks = std::make_shared<ArrivingDisks>(host_, ticket, hello.bandwidth_bits_per_s());
   // Only a migration that the registry has is worth waiting for.
   if (record_)
     ticket.resume_within = std::min<uint64_t>(hello.resume_within_ms(), kLongestWait / 1ms) * 1ms;

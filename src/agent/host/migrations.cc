@@ -4,7 +4,6 @@
 #include <set>
 
 #include "agent/host/arrived.h"
-#include "agent/host/vm_disks.h"
 
 namespace caravan {
 namespace {
@@ -57,11 +56,6 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   Locked locked(host_.lock);
   if (!request.options().dry_run()) end_dry_runs(request, status.id());
   ASSIGN_OR_RETURN(Group group, choose_group(request));
-  if (std::ranges::any_of(group, &Vm::powered_off)) {
-    const Status prepared = host_.disks->prepare_stopped(group);
-    ASSIGN_OR_RETURN(group, choose_group(request));
-    RETURN_IF_ERROR(prepared);
-  }
   if (group.empty()) {
     locked.unlock();
     return drain_nothing(std::move(status), request.options().dry_run());

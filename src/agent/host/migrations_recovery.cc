@@ -7,7 +7,6 @@
 #include <set>
 #include <utility>
 
-#include "agent/host/disk_custody.h"
 #include "agent/host/migrations.h"
 #include "agent/host/quarantine.h"
 
@@ -36,7 +35,6 @@ Result<std::vector<MigrationEntry>> read_all(HostRegistry& registry,
 // Everything that can fail comes first, because a failure is followed by another attempt, and no
 // migration may be taken up twice.
 Status Migrations::recover() {
-  RETURN_IF_ERROR(claim_moved_disks(host_));
   ASSIGN_OR_RETURN(const std::vector<std::string> open, host_.registry.open_ids());
   std::set<std::string> ids(open.begin(), open.end());
   std::vector<records::Vm> unborn;

@@ -6,24 +6,11 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "hypervisor/disk/base.h"
 #include "migration/policy/planner.h"
 #include "migration/transport/carrier.h"
 #include "migration/transport/greeting.h"
 
 namespace caravan {
-
-struct BaseOrder {
-  std::string fetcher;
-  disk::Base base;
-  uint64_t offset = 0;
-  uint64_t bandwidth_bits_per_s = 0;
-};
-
-struct BaseStream {
-  uint64_t stored_bytes = 0;  // That all of it takes on the peer, or 0 if that is too busy to say.
-  disk::ChunkSource chunks;
-};
 
 // Threads, sleep, chance and the network, as an agent's commands and migrations use them.
 //
@@ -52,10 +39,6 @@ class Platform {
   virtual policy::PlannerMaker planner_maker() const { return policy::make_wave_planner; }
   virtual Result<std::shared_ptr<Carrier>> dial(const Peer& peer, const wire::Hello& hello,
                                                 size_t bulk_streams) = 0;
-  // Of a VM that the peer is sending here.
-  virtual Result<BaseStream> fetch_base(const Peer& /*peer*/, const BaseOrder& /*order*/) {
-    return error(Code::kUnimplemented, "this host keeps no disks");
-  }
 };
 
 // A thread that is joined when this is destroyed.

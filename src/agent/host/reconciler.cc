@@ -36,7 +36,6 @@ Copy copy_of(const Host& host, const Vm& vm) REQUIRES(host_lock) {
   copy.set_state(state_of(vm));
   copy.set_migration(vm.metadata().migration.str());
   copy.set_never_moved(vm.metadata().route == 0 && vm.metadata().epoch == Epoch{1});
-  copy.set_powered_off(vm.powered_off());
   return copy;
 }
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "agent/host/disk_custody.h"
 #include "agent/host/fault_points.h"
 
 namespace caravan {
@@ -193,8 +192,7 @@ class Answerer {
 
 Result<Event> answer(const Request& request, Host& host, const records::Migration& whole,
                      const Terms& terms) {
-  return with_disks_secured(host, request, whole.status().id(), terms,
-                            [&] { return std::visit(Answerer(host, whole, terms), request); });
+  return std::visit(Answerer(host, whole, terms), request);
 }
 
 }  // namespace caravan

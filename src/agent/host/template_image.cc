@@ -9,16 +9,6 @@
 namespace caravan {
 namespace {
 
-// A group that brought part of a template may have left holes for the rest (transfer/layout.h).
-std::optional<FrameId> hole_for(const TemplateIndex::Entry& partial, uint32_t page) {
-  constexpr uint32_t kFarthest = 32;
-  for (uint32_t back = 1; back <= std::min(page, kFarthest); ++back) {
-    const FrameId frame = partial.frames[PageNumber{page - back}];
-    if (frame != kZeroFrame) return FrameId{raw(frame) + back};
-  }
-  return std::nullopt;
-}
-
 bool holds(const Host& host, FrameId frame, std::span<const std::byte> bytes) {
   return std::memcmp(host.store().arena().read(frame).data(), bytes.data(), kPageBytes) == 0;
 }
@@ -36,8 +26,7 @@ std::optional<FrameId> pin_page(const Host& host, const TemplateIdentity& known,
     frames.add(frame);
     return kZeroFrame;
   }
-  return frames.add_new(reservation,
-                        here != nullptr ? hole_for(*here, frames.size()) : std::nullopt);
+  return frames.add_new(reservation);
 }
 
 void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::string& slice) {
@@ -50,13 +39,7 @@ void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::
 
 }  // namespace
 
-std::optional<disk::Base> disk_of(const TemplateHeader& header) {
-  if (header.disk_digest().empty()) return std::nullopt;
-  return disk::Base{header.disk_digest(), header.disk_bytes()};
-}
-
 Status check_header(const TemplateHeader& header) {
-  if (const std::optional<disk::Base> base = disk_of(header)) RETURN_IF_ERROR(base->check());
   RETURN_IF_ERROR(check_name("template", header.name()));
   if (header.pages() == 0 || header.pages() > kMaxGuestPages) {
     return invalid("a template has 1 to {} pages, not {}", kMaxGuestPages, header.pages());

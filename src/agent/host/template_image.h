@@ -7,7 +7,6 @@
 #include <string>
 
 #include "agent/host/host.h"
-#include "hypervisor/disk/base.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {
@@ -15,7 +14,6 @@ namespace caravan {
 using TemplateHeader = api::TemplatePiece::Header;
 
 Status check_header(const TemplateHeader& header);
-std::optional<disk::Base> disk_of(const TemplateHeader& header);
 
 // Gives the bytes a slice at a time. Use it without the lock.
 class TemplateImage {

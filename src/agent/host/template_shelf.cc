@@ -5,23 +5,11 @@
 #include <algorithm>
 
 #include "agent/host/template_import.h"
-#include "agent/host/vm_disks.h"
 
 namespace caravan {
 namespace {
 
 using State = TemplateFile::State;
-
-bool has_base(Host& host, const api::TemplateFile& label) {
-  const std::optional<disk::Base> base = disk_of(label.header());
-  return !base || host.disks->bases().has(*base);
-}
-
-Status check_base(Host& host, const api::TemplateFile& label,
-                  const std::function<Status()>& progress) {
-  const std::optional<disk::Base> base = disk_of(label.header());
-  return base ? host.disks->bases().check(*base, progress) : ok();
-}
 
 }  // namespace
 
@@ -99,13 +87,6 @@ std::vector<std::string> TemplateShelf::digests() const {
   return digests;
 }
 
-std::set<std::string> TemplateShelf::disks() const {
-  std::set<std::string> disks;
-  for (const auto& [digest, file] : files_) disks.insert(file.label.header().disk_digest());
-  disks.erase("");
-  return disks;
-}
-
 // The hold is one reference to each frame.
 bool TemplateShelf::is_mapped() const {
   if (entry() == nullptr) return false;
@@ -158,8 +139,6 @@ void TemplateShelf::add(const TemplateFile& file) {
 
 Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames,
                             TemplateFileWriter& writer) {
-  if (host_.disks != nullptr && host_.disks->base_of(frames) != disk_of(label.header()))
-    return error(Code::kDataLoss, "template {} has come without the disk that it names", name_);
   ASSIGN_OR_RETURN(const TemplateFile file,
                    without_lock(host_, [&] { return writer.finish(label, frames); }));
   const TemplateFile before = std::exchange(files_[label.digest()], file);
@@ -176,7 +155,7 @@ void TemplateShelf::load(const std::string& digest) {
   Status loaded = read_template_in(host_, file.label, image, frames);
   if (loaded.ok()) loaded = install_template(host_, identity_of(file.label), frames);
   if (loaded.ok()) {
-    files_.at(digest).state = disk_of(file.label.header()) ? State::kUnchecked : State::kSound;
+    files_.at(digest).state = State::kSound;
     files_.at(digest).problem.clear();
   } else if (absl::IsResourceExhausted(loaded)) {
     note_problem(digest, "it is on disk only, until it is needed and the host has room for it");
@@ -235,8 +214,7 @@ bool TemplateShelf::needs_repair() {
     return std::ranges::any_of(files, [&](const auto& each) {
       const TemplateFile& file = each.second;
       return file.state == State::kUnchecked ||
-             (file.usable() &&
-              !(glance_at_template_file(folder_, file).ok() && has_base(host_, file.label)));
+             (file.usable() && !glance_at_template_file(folder_, file).ok());
     });
   });
 }
@@ -260,24 +238,12 @@ api::TemplateFile TemplateShelf::plain_label(const TemplateIdentity& identity) c
   api::TemplateFile label = file != files_.end() ? file->second.label : api::TemplateFile();
   label.MergeFrom(label_of(identity));
   label.mutable_header()->clear_generated();
-  if (const auto base =
-          host_.disks != nullptr ? host_.disks->base_of(entry()->frames.slots()) : std::nullopt) {
-    label.mutable_header()->set_disk_digest(base->digest);
-    label.mutable_header()->set_disk_bytes(base->bytes);
-  }
   return label;
 }
 
 // Nobody else changes the shelf, so the template stays held, and its frames as they are.
 Status TemplateShelf::write_from_memory() {
   const api::TemplateFile label = plain_label(entry()->identity);
-  // Memory has nothing to mend a disk from. So the copy is let go, and the next use fetches one.
-  Status base = without_lock(host_, [&] { return check_base(host_, label, ok); });
-  if (absl::IsDataLoss(base)) {
-    release();
-    return ok();
-  }
-  RETURN_IF_ERROR(base);
   const std::span<const FrameId> frames = entry()->frames.slots();
   TemplateImage image = template_image_of(host_, frames);
   RETURN_IF_ERROR(
@@ -293,7 +259,6 @@ Status TemplateShelf::read_through(const std::string& digest,
                                    const std::function<Status()>& progress) {
   const TemplateFile file = files_.at(digest);
   Status read = without_lock(host_, [&] {
-    RETURN_IF_ERROR(check_base(host_, file.label, progress));
     return file.state == State::kSound && file.label.header().has_generated()
                ? glance_at_template_file(folder_, file)
                : check_template_file(host_.platform, folder_, file, progress);

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -32,7 +31,6 @@ class TemplateShelf {
   // Of the copies and the damaged files.
   std::vector<std::string> digests() const REQUIRES(host_lock);
   bool on_disk(const std::string& digest) const REQUIRES(host_lock);
-  std::set<std::string> disks() const REQUIRES(host_lock);  // The base disks that files name.
   // Whether anything but the hold maps the held copy. It yields.
   bool is_mapped() const REQUIRES(host_lock);
 

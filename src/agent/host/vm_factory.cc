@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "agent/host/unmade_vms.h"
-#include "agent/host/vm_disks.h"
 #include "agent/host/vms.h"
 #include "base/random.h"
 
@@ -25,21 +24,11 @@ class VmBatch {
       REQUIRES(host_lock) {
     RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
     const GuestMemory& first = vms_.front()->memory();
-    if (!request_.has_clone_of()) {
-      RETURN_IF_ERROR(check_sharable(first, "template " + request_.template_name()));
-      RETURN_IF_ERROR(give_disk(nullptr));
-    }
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
-      RETURN_IF_ERROR(
-          add(first.memory_pages(), [&](PageNumber page) { return first.identify(page); }));
-      RETURN_IF_ERROR(vms_.back()->execution().inherit(vms_.front()->execution()));
-      RETURN_IF_ERROR(give_disk(vms_.front().get()));
+      RETURN_IF_ERROR(add(first.pages(), [&](PageNumber page) { return first.identify(page); }));
     }
     RETURN_IF_ERROR(merge_pages());
     RETURN_IF_ERROR(prepare(called_off));
-    for (const auto& vm : vms_) {
-      if (vm->disk() != nullptr) RETURN_IF_ERROR(host_.disks->make_lasting(*vm));
-    }
     std::vector<records::Vm> records;
     for (const auto& vm : vms_) records.push_back(host_.record_of(*vm));
     RETURN_IF_ERROR(record_owners(records));
@@ -54,26 +43,13 @@ class VmBatch {
   }
 
  private:
-  static Status check_sharable(const GuestMemory& memory, const std::string& origin) {
-    const Status fits = memory.check_sharable();
-    return fits.ok()
-               ? ok()
-               : error(fits.code(), "no VM can be made from {}: {}", origin, message_of(fits));
-  }
-
   // Adds the next VM, with each page sharing the frame that `origin` gives.
   Status add(uint32_t pages, absl::FunctionRef<Result<FrameId>(PageNumber)> origin)
       REQUIRES(host_lock) {
     const api::CreateVmsRequest::Guest& guest = request_.guests(static_cast<int>(vms_.size()));
-    ASSIGN_OR_RETURN(const FrameId last, origin(PageNumber{pages - 1}));
-    const bool is_default =
-        (guest.boot().empty() || guest.boot_is_default()) && guest.merged_pages().empty();
-    ASSIGN_OR_RETURN(const std::string boot, host_.hypervisor.backend().boot_for(
-                                                 host_.store().arena().read(last),
-                                                 {guest.boot(), is_default, guest.init(), pages}));
     ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
                      host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
-                                              Epoch{1}, pages, boot, Standing::kCreating}));
+                                              Epoch{1}, pages, guest.boot(), Standing::kCreating}));
     vm->activity = Activity::kCreating;
     vm->provenance().template_name = template_name_;
     vms_.push_back(vm);
@@ -83,13 +59,6 @@ class VmBatch {
       vm->memory().map(PageNumber{page}, frame);
     }
     return ok();
-  }
-
-  // To the newest, if it is of a kind that has one.
-  Status give_disk(const Vm* origin, const std::function<Status()>& progress = ok)
-      REQUIRES(host_lock) {
-    return vms_.back()->disk() != nullptr ? host_.disks->provide(vms_.back(), origin, progress)
-                                          : ok();
   }
 
   Status map_template() REQUIRES(host_lock) {
@@ -114,9 +83,6 @@ class VmBatch {
     return with_vm_stopped(
         host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) REQUIRES(host_lock) {
           template_name_ = parent.provenance().template_name.str();
-          GuestMemory& memory = parent.memory();
-          memory.settle();
-          RETURN_IF_ERROR(check_sharable(memory, "VM " + parent.name()));
           Instant lapses_at = prolong_stop(host_, parent);
           const auto renew = [&]() REQUIRES(host_lock) {
             if (host_.lock.now() >= lapses_at || !parent.stopped()) {
@@ -127,16 +93,10 @@ class VmBatch {
             return ok();
           };
           const auto share = [&](PageNumber page) REQUIRES(host_lock) -> Result<FrameId> {
-            if (raw(page) % kSliceEntries == 0) {
-              RETURN_IF_ERROR(renew());
-              RETURN_IF_ERROR(
-                  memory.gather(page, std::min(kSliceEntries, memory.memory_pages() - raw(page))));
-            }
-            return memory.share(page);
+            if (raw(page) % kSliceEntries == 0) RETURN_IF_ERROR(renew());
+            return parent.memory().share(page);
           };
-          RETURN_IF_ERROR(add(memory.memory_pages(), share));
-          RETURN_IF_ERROR(vms_.back()->execution().inherit(parent.execution()));
-          RETURN_IF_ERROR(give_disk(&parent, renew));
+          RETURN_IF_ERROR(add(parent.memory().pages(), share));
           return renew();
         });
   }
@@ -158,7 +118,7 @@ class VmBatch {
       if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames());
       const MutablePageView frame = arena.write(*fresh);
       const FrameId model =
-          origin.identify(static_cast<PageNumber>(to_range(seed, origin.memory_pages())));
+          origin.identify(static_cast<PageNumber>(to_range(seed, origin.pages())));
       host_.lock.unlocked([&] {
         if (wanted.from_origin()) {
           copy_page(arena.read(model), frame.data());
@@ -171,7 +131,7 @@ class VmBatch {
     for (size_t i = 0; const api::CreateVmsRequest::Guest& guest : request_.guests()) {
       GuestMemory& memory = vms_[i++]->memory();
       for (int n = 0; n < guest.merged_pages_size(); ++n) {
-        if (n >= guest.merged_frames_size() || guest.merged_pages(n) >= memory.memory_pages() ||
+        if (n >= guest.merged_frames_size() || guest.merged_pages(n) >= memory.pages() ||
             guest.merged_frames(n) >= pool.size()) {
           return invalid("a merged page of {} is outside its memory or the pool", guest.name());
         }
@@ -202,9 +162,8 @@ class VmBatch {
     if (failure == vms_.end()) return ok();
     if ((*failure)->alive())
       return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0);
-    const std::string why = (*failure)->execution().last_words();
-    return error(Code::kInternal, "VM {} exited as it started{}{}; see {}", (*failure)->name(),
-                 why.empty() ? "" : ": ", why, host_.guest_log.string());
+    return error(Code::kInternal, "VM {} exited as it started; see {}", (*failure)->name(),
+                 host_.guest_log.string());
   }
 
   Status record_owners(const std::vector<records::Vm>& records) {

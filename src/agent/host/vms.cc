@@ -19,23 +19,6 @@ constexpr Duration kStopLimit = 5s;
 // How long a running guest stays stopped for an agent that has died or is frozen.
 constexpr Duration kLongestStop = 5s;
 
-// A guest that has a disk flushes it as it stops, which can take longer than a stop lasts.
-void wait_for_flushes(Host& host, const std::vector<std::shared_ptr<Vm>>& vms) REQUIRES(host_lock) {
-  using enum Execution::RunState;
-  const auto flushed = [&] {
-    return std::ranges::none_of(vms, [](const auto& vm) {
-      return vm->disk() != nullptr && vm->alive() && vm->execution().run_state() == kPausing;
-    });
-  };
-  for (const Instant until = host.lock.now() + 20s; !flushed() && host.lock.now() < until;) {
-    host.lock.wait_until(flushed, 1s);
-    for (const auto& vm : vms) {
-      if (vm->execution().run_state() != kRunning && vm->observer == nullptr)
-        prolong_stop(host, *vm);
-    }
-  }
-}
-
 Status wait_until_stopped(Host& host, const Vm& vm) REQUIRES(host_lock) {
   if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
   return error(Code::kFailedPrecondition, "VM {} does not stop: its process has died or is frozen",
@@ -60,7 +43,6 @@ Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrde
   for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
     ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
     if (!is_meant(order, name, raw(vms.back()->metadata().id))) return namesake(host, name);
-    RETURN_IF_ERROR(Host::check_on(*vms.back()));
   }
   return vms;
 }
@@ -133,12 +115,10 @@ Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
       },
       1min);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.idle(name));
-  RETURN_IF_ERROR(Host::check_on(*vm));
   vm->activity = activity;
   const absl::Cleanup done = [&] { vm->activity = Activity::kNone; };
   const Vm::Stop stop(*vm);
   prolong_stop(host, *vm);
-  wait_for_flushes(host, {vm});
   RETURN_IF_ERROR(wait_until_stopped(host, *vm));
   return work(*vm);
 }
@@ -163,7 +143,6 @@ Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused) {
       stops.emplace_back(*vm);
       prolong_stop(host, *vm);
     }
-    wait_for_flushes(host, vms);
     constexpr Duration kBeforeStopsLapse = kLongestStop - 500ms;
     host.lock.wait_until([&] { return std::ranges::all_of(vms, &Vm::inert); }, kBeforeStopsLapse);
     for (const auto& vm : vms) {
@@ -183,7 +162,6 @@ Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused) {
     if (orders.size() == kRemembered) orders.erase(orders.begin());
     orders.push_back({order.id(), vm->paused()});
     vm->set_paused(paused);
-    if (paused) vm->memory().settle();  // Or else it would seem to share pages that it has written.
   }
   return ok();
 }
@@ -257,12 +235,12 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
   bool written = true;
-  for (uint32_t next = 0; next < vm->memory().ram_pages() && written;) {
+  for (uint32_t next = 0; next < vm->memory().pages() && written;) {
     if (vm->metadata().standing == Standing::kGone)
       return error(Code::kAborted, "the page map is incomplete: VM {} has left {}", name,
                    host.name());
     if (vm->observer != nullptr) return host.idle(name).status();
-    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().ram_pages() - next));
+    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().pages() - next));
     for (uint64_t& number : numbers)
       number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));
     host.lock.unlocked([&] {

@@ -92,17 +92,6 @@ Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::Temp
   }
 }
 
-Status upload(const disk::ChunkSource& disk, grpc::ClientWriter<api::TemplatePiece>& to,
-              Watchdog& watchdog) {
-  while (true) {
-    ASSIGN_OR_RETURN(const disk::Chunk chunk, disk());
-    api::TemplatePiece piece;
-    piece.mutable_disk()->set_offset(chunk.offset);
-    piece.mutable_disk()->set_data(chunk.data);
-    if (!watchdog.await([&] { return to.Write(piece); }) || chunk.data.empty()) return ok();
-  }
-}
-
 }  // namespace
 
 AgentClient::AgentClient(std::string host, std::string address,
@@ -251,8 +240,7 @@ Status AgentClient::expect_restart(bool expected) const {
 }
 
 Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,
-                                                   const PageSource& pages, uint64_t id,
-                                                   const disk::ChunkSource& disk) const {
+                                                   const PageSource& pages, uint64_t id) const {
   api::Template reply;
   Status read;
   const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
@@ -260,9 +248,7 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
     api::TemplatePiece first;
     *first.mutable_header() = header;
     first.set_id(id);
-    const bool open = writer->Write(first);
-    if (open && disk) read = upload(disk, *writer, watchdog);
-    if (open && pages && read.ok()) read = upload(pages, *writer, watchdog);
+    if (writer->Write(first) && pages) read = upload(pages, *writer, watchdog);
     if (!read.ok()) context.TryCancel();
     return watchdog.await([&] {
       writer->WritesDone();
@@ -379,10 +365,6 @@ Result<AgentClient::Vms> AgentClient::set_paused(const Names& names, bool paused
   return to_vms(paused ? order(&Stub::PauseVms, request) : order(&Stub::ResumeVms, request));
 }
 
-Status AgentClient::switch_power(const api::PowerOrder& request) const {
-  return order(&Stub::SwitchPower, request, allowance_for(kMakingBytes)).status();
-}
-
 Status AgentClient::undo_order(const Names& names, uint64_t id) const {
   return order(&Stub::UndoOrder, to_order(names, id)).status();
 }
@@ -431,31 +413,6 @@ Status AgentClient::dump_vm(const std::string& name, const Sink& sink) const {
 
 Status AgentClient::get_page_map(const std::string& name, const Sink& sink) const {
   return download(&Stub::GetPageMap, name, sink);
-}
-
-Status AgentClient::open_console(api::ConsoleRequest request, const Typist& typist) const {
-  Result<std::optional<std::string>> keys = std::nullopt;
-  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
-    const auto console = stub_->OpenConsole(&context);
-    api::ConsoleReply reply;
-    while (watchdog.await([&] { return console->Write(request) && console->Read(&reply); })) {
-      keys = typist(reply);
-      if (!keys.ok() || !*keys) break;
-      request.set_keys(**keys);
-    }
-    console->WritesDone();
-    return watchdog.await([&] { return console->Finish(); });
-  };
-  RETURN_IF_ERROR(stream(call, allowance_for(kWalkBytes)));
-  return keys.status();
-}
-
-Result<api::Census> AgentClient::list_real_guests() const {
-  return work(&Stub::ListRealGuests, api::Empty(), allowance_for(0));
-}
-
-Result<api::Census> AgentClient::check_guests(const api::Census& guests) const {
-  return work(&Stub::CheckGuests, guests, allowance_for(0));
 }
 
 Result<api::Census> AgentClient::survey(const Names& staying) const {

@@ -6,7 +6,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -15,7 +14,6 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "control/client/deadline.h"
-#include "hypervisor/disk/sparse_file.h"
 #include "proto/agent.grpc.pb.h"
 
 namespace caravan {
@@ -41,8 +39,6 @@ class AgentClient {
   using Sink = std::function<Status(std::string_view bytes)>;
   // Gives the next whole pages of a template, at most 1 MiB, or nothing at the end.
   using PageSource = std::function<Result<std::string>()>;
-  // Takes a console's reply, and gives the next keys, which may be none, or nothing to hang up.
-  using Typist = std::function<Result<std::optional<std::string>>(const api::ConsoleReply&)>;
 
   AgentClient(std::string host, std::string address, std::shared_ptr<grpc::Channel> channel,
               std::string version = "");
@@ -67,8 +63,7 @@ class AgentClient {
   Status expect_restart(bool expected) const;
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
-                                        const PageSource& pages = {}, uint64_t id = 0,
-                                        const disk::ChunkSource& disk = {}) const;
+                                        const PageSource& pages = {}, uint64_t id = 0) const;
   Result<api::Template> fetch_template(const api::FetchTemplateRequest& request, uint64_t pages,
                                        const std::stop_token& stop = {}) const;
   Status undo_fetch(const api::FetchTemplateRequest& request) const;
@@ -85,7 +80,6 @@ class AgentClient {
   Result<Vms> resume_vms(const Names& names) const;
   // Either of those, as an order that can be undone by its `id`.
   Result<Vms> set_paused(const Names& names, bool paused, uint64_t id) const;
-  Status switch_power(const api::PowerOrder& request) const;
   Status undo_order(const Names& names, uint64_t id) const;
   Status check_deletion(const Names& names) const;
   Status delete_vms(const Uids& vms, bool if_present = false) const;
@@ -96,10 +90,7 @@ class AgentClient {
   Result<api::Workload> get_workload(const std::string& name) const;
   Status dump_vm(const std::string& name, const Sink& sink) const;
   Status get_page_map(const std::string& name, const Sink& sink) const;
-  Status open_console(api::ConsoleRequest request, const Typist& typist) const;
   Result<api::Census> survey(const Names& staying) const;
-  Result<api::Census> list_real_guests() const;
-  Result<api::Census> check_guests(const api::Census& guests) const;
   // If the call is lost on the way, the error `is_unsettled`.
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
   Result<api::Migration> cancel_migration(const std::string& id) const;

@@ -248,7 +248,7 @@ Result<PlacedDrain> place(const Client& client, const DrainOrder& order, const a
                           const Bindings& bound, const RuleMap& rules) {
   PlacedDrain drain;
   // Then the destination makes no difference.
-  if (group.guests().empty() || !why_held(bound).empty() || !why_refused(group, {}).empty()) {
+  if (group.guests().empty() || !why_held(bound).empty()) {
     ASSIGN_OR_RETURN(drain.migrations.emplace_back(), offer_drain(client, order, ""));
     return drain;
   }

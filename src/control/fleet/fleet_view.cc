@@ -82,18 +82,12 @@ void FleetView::note_seen(const api::Host& host) {
       Clock::now() + (host.state() == api::Host::UNREACHABLE ? kLivenessLag : kFiguresLag);
 }
 
-void FleetView::note_serviced(const api::Host& host) {
-  for (const std::string& name : std::exchange(with_real_guests_[site_of(host)], {}))
-    surveys.erase(name);
-}
-
 void FleetView::survey(const std::vector<std::string>& names) {
   for (auto& [name, group] : survey_hosts(client_, fleet, names)) {
     const api::Host host = fleet.at(name);
     note_seen(host);
     when_surveyed_[name] = {host.vms(), host.frames_used()};
     surveys[name] = std::move(group);
-    if (host.vms_real() > 0) with_real_guests_[site_of(host)].insert(name);
   }
 }
 

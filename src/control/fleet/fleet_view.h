@@ -22,8 +22,6 @@ class FleetView {
   void doubt_rules() { next_rules_ = {}; }
   // From the host's own agent, after a task that may have changed its VMs.
   void note_seen(const api::Host& host);
-  // Its hook may have changed which guests it can run.
-  void note_serviced(const api::Host& host);
   void survey(const std::vector<std::string>& names);
 
   Fleet fleet;
@@ -45,7 +43,6 @@ class FleetView {
   Instant next_rules_{};
   std::map<std::string, Instant> seen_until_;
   std::map<std::string, Size> when_surveyed_;
-  std::map<std::string, std::set<std::string>> with_real_guests_;  // Surveyed hosts, by site.
 };
 
 }  // namespace caravan

@@ -49,19 +49,6 @@ bool takes_vms(const api::Host& host) {
   return host.state() == api::Host::READY && check_same_api(host.name(), host.version()).ok();
 }
 
-std::string why_refused(const api::Census::Guest& guest, const api::Host& host) {
-  auto refusal = guest.refused_by().find("");
-  if (refusal == guest.refused_by().end()) refusal = guest.refused_by().find(host.name());
-  return refusal != guest.refused_by().end() ? refusal->second : "";
-}
-
-std::string why_refused(const api::Census& group, const api::Host& host) {
-  for (const auto& guest : group.guests()) {
-    if (std::string why = why_refused(guest, host); !why.empty()) return why;
-  }
-  return "";
-}
-
 uint64_t most_frames_lacking(const Pool& pool, const api::Host& host) {
   return pool.frames() - std::min(pool.frames(), overlap(pool, host).least);
 }
@@ -95,8 +82,6 @@ api::Placement::Candidate assess(const api::Census& group, const api::Host& host
     candidate.set_reason(message_of(same));
     return candidate;
   }
-  candidate.set_reason(why_refused(group, host));
-  if (!candidate.reason().empty()) return candidate;
   candidate.set_fits(host.state() == api::Host::READY && need <= room);
   const Headroom left = headroom_with(group, host);
   candidate.set_tight(candidate.fits() && left.is_tight());

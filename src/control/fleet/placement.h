@@ -43,9 +43,6 @@ class Neighbourhoods {
 
 // Whether it is ready, and of this release.
 bool takes_vms(const api::Host& host);
-// Why the host cannot take the guest, or one of the group's. Empty if no reason is known.
-std::string why_refused(const api::Census::Guest& guest, const api::Host& host);
-std::string why_refused(const api::Census& group, const api::Host& host);
 
 // Whether the group fits on `host`, and why. Of a template that the host has only part of, that is
 // taken to be the part that the group maps.

@@ -178,7 +178,6 @@ class Runner {
     }
     for (const auto& [name, ending] : endings) {
       for (const api::Host& host : ending.seen) view_.note_seen(host);
-      if (ending.step == RollHost::RETURNING) view_.note_serviced(view_.fleet.at(name));
       RollHost& member = *find_host(next, name);
       if (ending.step == RollHost::DRAINING && ending.result.ok() && ending.seen.size() > 1)
         note_drained(member, ending.seen.back().name());

@@ -42,7 +42,7 @@ class Site {
       (host.vms() == 0 && member.is(RollHost::DONE) ? spares_ : occupied_).push_back(member);
     if (!member.is(RollHost::PENDING)) return;
     through_ = false;
-    has_special_hosts_ |= host.vms_real() > 0 || member.progress->failed_attempts() > 0;
+    has_special_hosts_ |= member.progress->failed_attempts() > 0;
     if (member.progress->retry_unix_ms() <= now_ms) {
       due_.push_back(member);
     } else if (host.vms() == 0 || !member.progress->split().empty()) {
@@ -139,10 +139,8 @@ class Site {
   }
 
   // A host's figures count templates that no VM maps, and say nothing of single VMs. So before a
-  // site waits, settles for little room, or moves a real guest, its hosts are surveyed.
+  // site waits or settles for little room, its hosts are surveyed.
   std::optional<Turn> choose() {
-    const auto has_real_guests = [](const Member& due) { return due.host->vms_real() > 0; };
-    if (std::ranges::any_of(due_, has_real_guests) && waits_for_surveys(due_)) return std::nullopt;
     std::optional<Option> best = along_a_chain();
     if (best && !best->cramps) return best->turn;
     if (!spares_.empty() && waits_for_surveys(due_)) return std::nullopt;
@@ -257,7 +255,6 @@ class Site {
       const bool has_failed = due.has_failed_towards(to);
       if (to.host == due.host || (has_failed && !forgiving) ||
           need_bytes(group, *to.host) > free_bytes(*to.host) ||
-          !why_refused(group, *to.host).empty() ||
           (to.host->vms() > 0 && !rules_->why_barred(rules_->on(due.name()), to.name()).empty())) {
         continue;
       }

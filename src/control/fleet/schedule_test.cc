@@ -194,20 +194,6 @@ TEST_F(Schedule, ForecastsManySitesAndSurveysOnlyThoseWithoutASpare) {
   EXPECT_EQ(surveyed_, kSites * 2);
 }
 
-TEST_F(Schedule, PassesOverASpareThatCannotRunARealGuest) {
-  add_surveyed("h0", 2);
-  fleet_["h0"].set_vms_real(1);
-  for (const char* name : {"h1", "h2"}) add_surveyed(name, 0);
-  auto& refusals = *surveys_["h0"].mutable_guests(0)->mutable_refused_by();
-  for (const auto& [unable, move] : {std::pair("h1", "h0>h2"), std::pair("h2", "h0>h1")}) {
-    refusals.clear();
-    refusals[unable] = "it has no bridge";
-    EXPECT_THAT(moves_of(play()), ElementsAre(move));
-  }
-  refusals["h1"] = "it has no QEMU";
-  EXPECT_THAT(play().stranded(), ElementsAre("h0"));
-}
-
 TEST_F(Schedule, MakesItsSpareOnAHostThatNeedsNoService) {
   set_hosts({4, 4, 5});
   for (const char* name : {"h0", "h1"})

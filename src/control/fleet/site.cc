@@ -2,32 +2,8 @@
 
 #include "control/client/parallel.h"
 #include "control/fleet/placement.h"
-#include "registry/validation.h"
 
 namespace caravan {
-namespace {
-
-// A host that does not answer has refused nothing. Admission has the last word.
-void note_refusals(const Client& client, const api::Host& source,
-                   std::vector<const api::Host*> neighbours, api::Census& group) {
-  const Result<api::Census> real = client.agent(source).list_real_guests();
-  if (!real.ok()) return;
-  std::erase(neighbours, &source);
-  const auto answers = map_in_parallel(neighbours, [&](const api::Host* host) {
-    return client.agent(*host).check_guests(*real).value_or(api::Census());
-  });
-  auto& guests = *group.mutable_guests();
-  for (size_t i = 0; i < neighbours.size(); ++i) {
-    const std::string& host = neighbours[i]->name();
-    for (const api::Census::Guest& checked : answers[i].guests()) {
-      const auto guest = std::ranges::find(guests, checked.name(), &api::Census::Guest::name);
-      if (guest != guests.end() && checked.refused_by().contains(host))
-        (*guest->mutable_refused_by())[host] = printable(checked.refused_by().at(host));
-    }
-  }
-}
-
-}  // namespace
 
 Result<Fleet> read_fleet(const Client& client, const Selector& selector) {
   ASSIGN_OR_RETURN(std::vector<api::Host> hosts,
@@ -80,20 +56,12 @@ Fleet with_live_figures(const Client& client, Fleet fleet) {
 }
 
 Surveys survey_hosts(const Client& client, Fleet& fleet, const std::vector<std::string>& names) {
-  const Neighbourhoods neighbourhoods(fleet | std::views::values);
-  std::map<Neighbourhoods::Key, std::vector<const api::Host*>> sites;
-  for (const api::Host& host : fleet | std::views::values) {
-    auto& site = sites[neighbourhoods.of(host)];
-    if (host.state() != api::Host::UNREACHABLE) site.push_back(&host);
-  }
   auto answers = map_in_parallel(names, [&](const std::string& name) {
     const api::Host& known = fleet.at(name);
     const AgentClient agent = client.agent(known);  // The calls share its connection.
     api::Host host = ask_agent(client, known);
     api::Census group;
     if (host.state() != api::Host::UNREACHABLE) group = agent.survey({}).value_or(api::Census());
-    if (host.vms_real() > 0)
-      note_refusals(client, known, sites.at(neighbourhoods.of(known)), group);
     return std::pair(std::move(host), std::move(group));
   });
   Surveys surveys;

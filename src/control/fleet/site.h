@@ -26,7 +26,7 @@ Result<std::vector<api::Host>> pick_hosts(const Client& client,
 Fleet with_live_figures(const Client& client, Fleet fleet);
 
 // Surveys these hosts, and brings their figures up to date. One that does not answer gets an empty
-// survey. Their neighbours are asked whether they can run each real guest.
+// survey.
 Surveys survey_hosts(const Client& client, Fleet& fleet, const std::vector<std::string>& names);
 
 }  // namespace caravan

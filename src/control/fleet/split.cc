@@ -48,8 +48,7 @@ class Divider {
       Bin& bin = bins_.emplace_back(Bin{&host, headroom_of(host)});
       for (const auto& pool : group.pools()) bin.lacks.push_back(most_frames_lacking(pool, host));
       for (const auto& guest : group.guests()) {
-        bin.barred.push_back(!why_refused(guest, host).empty() ||
-                             !rules.why_barred(by_vm[guest.name()], host.name()).empty());
+        bin.barred.push_back(!rules.why_barred(by_vm[guest.name()], host.name()).empty());
       }
     }
     add_sets(kin_of(group, Kinship::kTemplate));

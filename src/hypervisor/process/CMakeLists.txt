@@ -1,1 +1,3 @@
-caravan_library(process USES caravan::hypervisor caravan::abi spdlog::spdlog)
+caravan_library(process
+  USES caravan::hypervisor caravan::abi spdlog::spdlog
+  TEST_USES caravan::guest)

@@ -49,10 +49,9 @@ class Process final : public GuestProcess {
 
 }  // namespace
 
-GuestProcesses::GuestProcesses(GuestKinds kinds, HostLock& lock, const Arena& arena,
-                               const Spawner& spawner, GuestPorts& ports)
-    : ProcessBackend(std::move(kinds)),
-      lock_(lock),
+GuestProcesses::GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner,
+                               GuestPorts& ports)
+    : lock_(lock),
       arena_(arena),
       spawner_(spawner),
       ports_(ports),
@@ -104,8 +103,7 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
   for (const Fd& part : share.own) descriptors.push_back(part.get());
   if (share.marks) descriptors.push_back(share.marks->get());
   ASSIGN_OR_RETURN(ProcessHandle process,
-                   spawner_.spawn(kind_of(vm.execution().boot()).command(), {"--vm", vm.name()},
-                                  std::move(descriptors)));
+                   spawner_.spawn({"--vm", vm.name()}, std::move(descriptors)));
   return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest), share.marks};
 }
 

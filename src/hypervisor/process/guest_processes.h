@@ -25,8 +25,7 @@ struct Orphans;
 // Runs guests as processes, and is the thread that answers their doorbells.
 class GuestProcesses final : public ProcessBackend {
  public:
-  GuestProcesses(GuestKinds kinds, HostLock& lock, const Arena& arena, const Spawner& spawner,
-                 GuestPorts& ports);
+  GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner, GuestPorts& ports);
 
   // Takes over the guests that an earlier agent left.
   void adopt(Orphans& orphans, Hypervisor& hypervisor) REQUIRES(host_lock);

@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "hypervisor/simulated/guest/line_log.h"
 
 namespace caravan {
 
 class RedoLending::Staged final : public StagedCheckpoint {
  public:
-  Staged(RedoLending& lending, std::string_view state)
-      : lending_(lending), state_(state), frames_(lending.store_) {}
+  Staged(RedoLending& lending, const CpuState& cpu)
+      : lending_(lending), cpu_(cpu), frames_(lending.store_) {}
 
   bool add(PageNumber page, Reservation& reservation) REQUIRES(frames_lock) {
     const std::optional<FrameId> frame = frames_.add_new(reservation);
@@ -20,14 +21,11 @@ class RedoLending::Staged final : public StagedCheckpoint {
   void fill(std::span<const std::byte> bytes) override {
     lending_.store_.arena().copy_in(frames_.frames(), bytes);
   }
-  void apply() override {
-    lending_.apply(lending_.prepare(state_), pages_);
-    lending_.applied();
-  }
+  void apply() override { lending_.apply(cpu_, pages_); }
 
  private:
   RedoLending& lending_;
-  const std::string state_;
+  const CpuState cpu_;
   Pins frames_;
   std::vector<RedoLog::Page> pages_;
 };
@@ -50,6 +48,9 @@ Checkpoint RedoLending::take_checkpoint() {
   });
   Checkpoint::Reads& reads = checkpoint.reads.emplace();
   reads.found = read_set.take([&](PageNumber page) { reads.pages.push_back(page); });
+  const LineLog log(region_);
+  for (const PageNumber page : checkpoint.written) checkpoint.lines.push_back(log[page]);
+  for (const PageNumber page : checkpoint.written) log[page] = 0;
   return checkpoint;
 }
 
@@ -57,21 +58,13 @@ Result<std::unique_ptr<StagedCheckpoint>> RedoLending::stage(std::span<const Pag
                                                              std::string_view state,
                                                              Reservation& reservation) {
   CHECK(written.size() <= kMaxCheckpointPages);
-  RETURN_IF_ERROR(check(state));
-  auto staged = std::make_unique<Staged>(*this, state);
+  ASSIGN_OR_RETURN(const CpuState cpu, ProcessExecution::parse_state(state));
+  auto staged = std::make_unique<Staged>(*this, cpu);
   const FramesLocked locked(store_);
   for (const PageNumber page : written) {
     if (!staged->add(page, reservation)) return out_of_frames();
   }
   return staged;
-}
-
-Status RedoLending::check(std::string_view state) const {
-  return ProcessExecution::parse_state(state).status();
-}
-
-CpuState RedoLending::prepare(std::string_view state) {
-  return ProcessExecution::parse_state(state).value();
 }
 
 void RedoLending::apply(const CpuState& cpu, std::span<const RedoLog::Page> pages) {

@@ -6,9 +6,9 @@
 
 namespace caravan {
 
-// The guest keeps a ReadSet on loan. A checkpoint is staged in fresh frames, and applied by
+// A simulated guest keeps a ReadSet on loan. A checkpoint is staged in fresh frames, and applied by
 // way of a RedoLog.
-class RedoLending : public Lending {
+class RedoLending final : public Lending {
  public:
   RedoLending(FrameStore& store, const GuestRegion& region, ProcessExecution& execution,
               AddressSpace& space)
@@ -24,21 +24,14 @@ class RedoLending : public Lending {
                                                   std::string_view state,
                                                   Reservation& reservation) override;
 
- protected:
-  virtual Status check(std::string_view state) const;
-  // Gives the CpuState that would make this the guest's state, which has passed that check.
-  virtual CpuState prepare(std::string_view state);
-  virtual void applied() {}
-
-  FrameStore& store_;
-  const GuestRegion& region_;
-  ProcessExecution& execution_;
-
  private:
   class Staged;
 
   void apply(const CpuState& cpu, std::span<const RedoLog::Page> pages);
 
+  FrameStore& store_;
+  const GuestRegion& region_;
+  ProcessExecution& execution_;
   AddressSpace& space_;
 };
 

@@ -76,7 +76,6 @@ double urgency(const Situation& now, GuestIndex guest) {
 Guests lendable(const Situation& now, const Guests& guests) {
   if (loans(now) < Loans::kLong) return {};
   Guests lightest = guests;
-  std::erase_if(lightest, [&](GuestIndex guest) { return !now.guests[guest].lendable; });
   sort_lightest_first(now, lightest);
   double room = (1 + kWorkAtStake) * capacity(now) - writes_of(now, now.departed());
   std::erase_if(lightest,

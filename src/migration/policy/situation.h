@@ -28,8 +28,7 @@ enum class Place {
 struct GuestFigures {
   Place place = Place::kHome;
   bool rests = false;  // It has only just come home, and may not leave yet.
-  bool lendable = true;
-  Instant left_at{};  // Of one that is away.
+  Instant left_at{};   // Of one that is away.
   uint32_t pages = 0;
   // The private pages that the destination lacks, in all and by heat.
   uint32_t backlog = 0;
@@ -74,8 +73,6 @@ struct Situation {
   Duration round_trip{};
   LinkFigures link;
   ReturnFigures back;
-  bool lendable = true;  // Some guest is. If not, there is no staging either.
-  bool heavy = false;    // Some guest is: see Lending::heavy.
   Staging staging = Staging::kNone;
   bool may_hand_over = true;  // A guest that left now would find a lease, and etcd.
   PerGuest<GuestFigures> guests;

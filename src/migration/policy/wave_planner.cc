@@ -21,17 +21,6 @@ std::string advice_on_stop(const Situation& now, Duration stop) {
       (2 * stop) / 1s + 1);
 }
 
-// Guests that cannot be lent stand still until the commit, so they leave after all the others.
-bool only_unlendable_left(const Situation& now) {
-  bool any = false;
-  for (const GuestFigures& guest : now.guests) {
-    if (guest.place == Place::kSettled) continue;
-    if (guest.lendable && guest.place != Place::kAway) return false;
-    any |= !guest.lendable;
-  }
-  return any;
-}
-
 }  // namespace
 
 std::unique_ptr<Planner> make_wave_planner(Mode mode, bool commit_each) {
@@ -76,11 +65,10 @@ void WavePlanner::follow_places(const Situation& now) {
 }
 
 void WavePlanner::choose_mode(const Situation& now) {
-  lends_ = loans(now) != Loans::kNone && !only_unlendable_left(now) &&
-           !(ladder_.step() == Step::kStop && can_stop(now));
+  lends_ = loans(now) != Loans::kNone && !(ladder_.step() == Step::kStop && can_stop(now));
   Mode mode = asked_;
   if (!lends_ || ladder_.step() > Step::kFree ||
-      (asked_ == Options::AUTO && (loans(now) < Loans::kLong || now.heavy))) {
+      (asked_ == Options::AUTO && loans(now) < Loans::kLong)) {
     mode = Options::PRECOPY;
   } else if (asked_ == Options::AUTO) {
     mode = mode_ == Options::RELAY || loans_pay(now) ? Options::RELAY : Options::PRECOPY;
@@ -118,7 +106,6 @@ void WavePlanner::form_line(const Situation& now) {
   // Committing each is pointless unless guests arrive one by one, whatever they write.
   const bool singly = commit_each_ && mode_ != Options::POSTCOPY;
   Guests early = singly ? line_ : mode_ == Options::RELAY ? lendable(now, line_) : Guests{};
-  std::erase_if(early, [&](GuestIndex guest) { return lends_ && !now.guests[guest].lendable; });
   early_ = early.size();
 
   PerGuest<double> rank(now.guests.size(), std::numeric_limits<double>::lowest());
@@ -151,7 +138,7 @@ Guests WavePlanner::due(const Situation& now) {
   follow_places(now);
   const bool at_once = mode_ == Options::POSTCOPY;
   // Shares are never resent, so they cost nothing to send early, and spare every guest its faults.
-  if (now.link.pages_per_s == 0 || ((!at_once || now.heavy) && now.shares_left > 0)) return {};
+  if (now.link.pages_per_s == 0 || (!at_once && now.shares_left > 0)) return {};
   if (wave_.empty() && ready_.empty()) form_wave(now);
   const bool copied =
       !wave_.empty() && (frames_of(now, wave_.guests()) <= may_lack_ || wave_.converged(now));
@@ -166,7 +153,6 @@ Guests WavePlanner::due(const Situation& now) {
     sort_lightest_first(now, ready_);  // The busiest have the most to lose on loan.
     last_wave_left_ = last_wave_;
   }
-  std::erase_if(ready_, [&](GuestIndex guest) { return lends_ && !now.guests[guest].lendable; });
 
   // A guest is better off at home than waiting its turn for the link, or for the hosts.
   Guests due;
@@ -199,7 +185,6 @@ double WavePlanner::may_lack(const Situation& now) const {
 
 // Whether the wave's guests are better off rationed at home than lent with pages missing.
 bool WavePlanner::must_converge(const Situation& now) const {
-  if (only_unlendable_left(now)) return true;
   if (mode_ == Options::PRECOPY || (last_wave_ && loans(now) < Loans::kLong)) return true;
   return last_wave_ && now.back.pages_per_s < kRations.front() * now.link.pages_per_s &&
          !affordable(now, wave_.guests());
@@ -218,8 +203,6 @@ bool WavePlanner::holds_back(const Situation& now) const {
 
 // Those that stand still together are all that have no loan, or else the one whose turn it is.
 Guests WavePlanner::next_to_stop(const Situation& now) const {
-  if (!commit_each_ && loans(now) != Loans::kNone && only_unlendable_left(now))
-    return now.guests.where([](const GuestFigures& guest) { return !guest.lendable; });
   if (!commit_each_) return now.guests.all();
   Guests guests = now.departed();
   guests.insert(guests.end(), wave_.guests().begin(), wave_.guests().end());
@@ -269,8 +252,7 @@ std::string WavePlanner::strategy(const Situation& now) const {
   if (now.link.pages_per_s == 0) return "";
   if (!lends_) {
     return fmt::format("{}, so VMs stop for the audit and the commit",
-                       only_unlendable_left(now) ? "not all of them can be lent"
-                       : now.staging == Staging::kNone
+                       now.staging == Staging::kNone
                            ? "the source has no frames to spare for a loan"
                            : "loans do not work on this link");
   }

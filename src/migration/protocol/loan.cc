@@ -133,9 +133,8 @@ State recall(const Lent& state, bool gently, GuestIndex guest, Turn& turn) {
                    gently ? std::optional(state.checkpoint) : std::nullopt};
 }
 
-// One that has died here has no home to come to, and may yet commit.
 Next on(const Lent& state, const In<Wanted, RegistryAway> auto&, GuestIndex guest, Turn& turn) {
-  if (state.has_leave || turn.look(guest) == Holding::kNothing) return kStay;
+  if (state.has_leave) return kStay;
   return recall(state, /*gently=*/!state.standing_until, guest, turn);
 }
 

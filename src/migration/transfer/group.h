@@ -10,10 +10,6 @@
 
 namespace caravan {
 
-inline uint32_t memory_pages(const wire::Offer::Guest& guest) {
-  return guest.pages() - guest.disk().pages();
-}
-
 // The VMs that move together.
 class Group : public PerGuest<std::shared_ptr<Vm>> {
  public:
@@ -21,9 +17,9 @@ class Group : public PerGuest<std::shared_ptr<Vm>> {
 
   using PerGuest::PerGuest;
 
-  // Whether any of them can be lent.
+  // Guests are lent all or none, since the plan and the commit are the whole group's.
   bool lendable() const {
-    return std::ranges::any_of(*this, [](const auto& vm) { return vm->lending() != nullptr; });
+    return std::ranges::all_of(*this, [](const auto& vm) { return vm->lending() != nullptr; });
   }
 
   // These turn a peer's numbers into ones that can be trusted.

@@ -9,7 +9,6 @@
 #include "hypervisor/hypervisor.h"
 #include "migration/transfer/backlog.h"
 #include "migration/transfer/group.h"
-#include "migration/transfer/layout.h"
 #include "migration/transfer/message.h"
 #include "migration/transfer/packer.h"
 #include "migration/transfer/share_map.h"
@@ -39,7 +38,6 @@ class Sender {
 
     // Copies its one message, with the lock released. False if it has no frames.
     bool pack(Message& message);
-    bool has_noise() const { return has_noise_; }  // Once it is packed. See PageReader::failed.
     // Leaves its messages in the Packer's queue.
     void enqueue();
 
@@ -55,7 +53,6 @@ class Sender {
     const size_t capacity_;
     size_t size_ = 0;
     std::vector<std::shared_ptr<Selection>> selections_;
-    bool has_noise_ = false;
   };
 
   struct Counts {
@@ -100,9 +97,7 @@ class Sender {
   bool is_shared(GuestIndex guest, PageNumber page) const;
   uint32_t shares_left() const { return unsent_shares_.count(); }
   uint64_t frames_left() const;
-  uint64_t footprint() const { return shares_found_ + private_pages_; }  // In memory.
-  // Those that it has written.
-  uint32_t disk_pages(GuestIndex guest) const { return disk_pages_[guest]; }
+  uint64_t footprint() const { return shares_found_ + private_pages_; }
   Counts counts() const;
   Packer& packer() const { return *packer_; }
 
@@ -125,7 +120,6 @@ class Sender {
   const Group& group_;
   const bool sharing_;
 
-  std::vector<uint32_t> mappings_;        // Of each guest, for the offer.
   std::map<GuestIndex, Survey> surveys_;  // Those that have overtaken an earlier one.
   uint32_t surveys_begun_ = 0;
   uint32_t surveying_ = 0;
@@ -135,7 +129,6 @@ class Sender {
   std::vector<uint32_t> mapped_at_;  // The stamp of the last, for the guests before those.
   uint64_t private_pages_ = 0;
   uint64_t shares_found_ = 0;
-  PerGuest<uint32_t> disk_pages_;
 
   ShareMap shares_;
   Bitmap unsent_shares_;

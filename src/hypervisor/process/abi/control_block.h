@@ -98,7 +98,7 @@ struct ControlBlock {
   // The guest has gone for good. The process lets go of the arena and only redirects.
   std::atomic<bool> retired = false;
   // The process exits by itself at this instant. It is put off without a ring. The guest brings
-  // it forward if it finds that its agent has died (`note_agents_death`).
+  // it forward if it finds that its agent has died (Guest::agent_died).
   std::atomic<Instant> exit_at = kNever;
 
   // The regions of earlier versions have zeros here, and their guests ignore these.
@@ -130,18 +130,6 @@ struct ControlBlock {
   // changed. The guest then listens there as well, and sets the first.
   SharedEndpoint listens_at;
   SharedEndpoint shall_listen_at;
-
-  // For the guest, when the agent that started it has ended.
-  void note_agents_death(Instant now) {
-    // This outlasts any lease, so that clients are sent home before they find the port closed.
-    constexpr Duration kOutliveAgentBy = 3s;
-    Instant at = exit_at;
-    // Only a migration slows a resident, and none outlives its agent.
-    if (at == kNever) dirty_limit = kUnlimited;
-    if (at == kNever || retired) return;
-    // What the next agent has written meanwhile stands.
-    exit_at.compare_exchange_strong(at, std::min(at, now + kOutliveAgentBy));
-  }
 };
 
 static_assert(std::atomic<Instant>::is_always_lock_free);

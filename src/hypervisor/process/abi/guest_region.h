@@ -30,7 +30,7 @@ enum GuestFd : int {
 //
 //   | control block | the agent's area | dirty log | read set | page table | annex |
 //
-// What is in the annex, if there is one, depends on the kind of guest.
+// The annex, if there is one, holds the LineLog.
 class GuestRegion {
  public:
   static constexpr size_t kAgentAreaBytes = 64 * 1024;

@@ -23,6 +23,9 @@ constexpr Duration kReaderPatience = 500ms;
 constexpr const char* kOvertaken =
     "-ERR not executed: a later write to this page went ahead while replies were unread\r\n";
 
+// This outlasts any lease, so that clients are sent home before they find the port closed.
+constexpr Duration kOutliveAgentBy = 3s;
+
 // A client that has taken all its replies is served whatever the others do.
 bool has_room(const Connection& connection, size_t unsent_in_all) {
   const size_t unsent = connection.unsent_bytes();
@@ -100,7 +103,14 @@ Guest::Effects Guest::run(Instant now) {
   return effects_;
 }
 
-void Guest::agent_died(Instant now) { control_.note_agents_death(now); }
+void Guest::agent_died(Instant now) {
+  Instant exit_at = control_.exit_at;
+  // Only a migration slows a resident, and none outlives its agent.
+  if (exit_at == kNever) control_.dirty_limit = ControlBlock::kUnlimited;
+  if (exit_at == kNever || control_.retired) return;
+  // What the next agent has written meanwhile stands.
+  control_.exit_at.compare_exchange_strong(exit_at, std::min(exit_at, now + kOutliveAgentBy));
+}
 
 void Guest::note_arrivals() {
   ++runs_;

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "hypervisor/process/instance.h"
-#include "hypervisor/simulated/backend.h"
 #include "hypervisor/simulated/guest/guest.h"
 
 namespace caravan {
@@ -10,7 +9,7 @@ namespace {
 constexpr std::string_view kIdle = "writes_per_s=0 reads_per_s=0";
 
 // A real guest, whose output is held.
-class OutputTest : public testing::Test, public Environment, public SimulatedBackend {
+class OutputTest : public testing::Test, public Environment, public ProcessBackend {
  protected:
   OutputTest() {
     vm->execution().enter_service();

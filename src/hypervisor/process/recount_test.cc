@@ -5,13 +5,12 @@
 #include <random>
 
 #include "hypervisor/process/instance.h"
-#include "hypervisor/simulated/backend.h"
 
 namespace caravan {
 namespace {
 
 // Its guests and its frames each take several slices.
-class RecountTest : public testing::Test, public Environment, public SimulatedBackend {
+class RecountTest : public testing::Test, public Environment, public ProcessBackend {
  protected:
   static constexpr uint32_t kPages = 2 * kSliceEntries + 1;
 

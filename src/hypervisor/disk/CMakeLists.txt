@@ -1,1 +1,0 @@
-caravan_library(disk USES caravan::sha256)

@@ -1,1 +1,0 @@
-caravan_library(kinds USES caravan::disk caravan::qemu caravan::simulated)

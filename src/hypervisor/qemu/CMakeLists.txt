@@ -1,1 +1,0 @@
-caravan_library(qemu USES caravan::process caravan::qemu_abi)

@@ -1,1 +1,0 @@
-caravan_library(qemu_abi USES caravan::abi caravan::disk)

@@ -1,7 +1,5 @@
 // caravan fleet.
 
-#include "cli/fleet_commands.h"
-
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <unistd.h>
@@ -115,6 +113,14 @@ Result<Report> plan_takeover(const Client& client, const std::string& id, StartF
   rest.text = fmt::format("This would take over roll {}, which is {}. If that goes on:\n\n{}", id,
                           enum_name(roll.state()), rest.text);
   return rest;
+}
+
+bool agrees_to(const std::string& question) {
+  tell(question + " [y/N] ");
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  return answer == "y" || answer == "yes";
 }
 
 Result<Report> roll(const Client& client, StartFlags& flags) {
@@ -319,19 +325,9 @@ void add_roll(Program& program, CLI::App& group) {
 
 }  // namespace
 
-bool agrees_to(const std::string& question) {
-  tell(question + " [y/N] ");
-  std::string answer;
-  std::getline(std::cin, answer);
-  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
-  return answer == "y" || answer == "yes";
-}
-
 void add_fleet_commands(Program& program) {
-  CLI::App& group =
-      add_group(program.root(), "fleet", "Service many hosts in turn, or even them out");
+  CLI::App& group = add_group(program.root(), "fleet", "Service many hosts, a few at a time");
   add_roll(program, group);
-  add_rebalance(program, group);
   CLI::App& listing = add_command(group, "list", "List rolls, oldest first", "caravan fleet list");
   add_count(listing, "--limit", program.on<ListFlags>(listing, list).limit, 1,
             "The newest so many, and any that have not ended (default: 20)");

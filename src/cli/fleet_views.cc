@@ -27,8 +27,7 @@ std::string format_first(std::vector<Row> rows) {
 std::string advice_on(const api::Roll& roll) {
   std::string advice;
   for (const api::RollHost& host : roll.hosts()) {
-    if (is_over(roll) && host.has_lodgers() &&
-        (host.step() == api::RollHost::DONE || !host.split().empty())) {
+    if (is_over(roll) && host.has_lodgers() && host.step() == api::RollHost::DONE) {
       advice += fmt::format("For want of a spare, these were put with another host's VMs: {}.\n",
                             absl::StrJoin(host.lodgers(), " "));
     }
@@ -103,10 +102,9 @@ std::string format_details(const api::Roll& roll) {
   std::vector<Row> hosts = {{"HOST", "STEP", "TO", "NOTE"}};
   for (const api::RollHost& host : roll.hosts()) {
     if (!is_under_way(host) && host.reason().empty()) continue;
-    hosts.push_back(
-        {host.name(), enum_name(host.step()),
-         host.step() == api::RollHost::REFILLING ? "" : absl::StrJoin(destinations_of(host), ","),
-         host.reason()});
+    hosts.push_back({host.name(), enum_name(host.step()),
+                     host.step() == api::RollHost::REFILLING ? "" : host.destination(),
+                     host.reason()});
   }
   // Those in trouble come first, or many drains would push them off the table.
   std::stable_partition(hosts.begin(), hosts.end(),
@@ -175,7 +173,7 @@ std::string format_details(const api::RollForecast& forecast) {
     Row moves;
     for (int i = 0; i < std::min(wave.moves_size(), kMovesShown); ++i) {
       const api::RollForecast::Move& move = wave.moves(i);
-      moves.push_back((move.refill() || !move.vms().empty() ? "part of " : "") + move.host() +
+      moves.push_back((move.refill() ? "part of " : "") + move.host() +
                       (move.destination().empty() ? " (empty)" : " to " + move.destination()));
     }
     if (wave.moves_size() > kMovesShown) moves.emplace_back("...");

@@ -15,13 +15,13 @@ void catch_interrupts() {
 }
 
 Migration follow(const Client& client, Migration last, std::optional<Instant> deadline,
-                 Duration confirmation_patience, bool shows_progress) {
+                 Duration confirmation_patience) {
   catch_interrupts();
   Progress progress = Progress::for_standard_error();
   Instant unconfirmed_since = Clock::now();
   const Result<Migration> watched = watch_migration(client, last, [&](const Migration& status) {
     const Instant now = Clock::now();
-    if (shows_progress) tell(progress.update(status, now));
+    tell(progress.update(status, now));
     // Each round of `--commit each` has its own time.
     if (status.state() != Migration::UNCONFIRMED || last.state() != Migration::UNCONFIRMED ||
         status.committed_vms_size() != last.committed_vms_size())

@@ -21,8 +21,7 @@ void catch_interrupts();
 // commit stays unconfirmed, it is unsettled at the deadline, or nobody can tell how it stands.
 api::Migration follow(const Client& client, api::Migration last,
                       std::optional<Instant> deadline = {},
-                      Duration confirmation_patience = kConfirmationPatience,
-                      bool shows_progress = true);
+                      Duration confirmation_patience = kConfirmationPatience);
 
 Exit exit_for(const api::Migration& status);
 Report report_outcome(const api::Migration& status);

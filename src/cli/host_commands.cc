@@ -10,7 +10,6 @@
 #include "control/client/release.h"
 #include "control/client/retirement.h"
 #include "control/fleet/cordon.h"
-#include "control/fleet/site.h"
 
 namespace caravan {
 namespace {
@@ -57,20 +56,16 @@ Result<Report> check(const Client& client, const std::string& name) {
 
 struct CordonFlags {
   std::vector<std::string> names;
-  Selector selector;
   std::string reason;
 };
 
-// The JSON is one host for one name, and an array for several or for a selector.
+// The JSON is one host for one name, and an array for several.
 template <bool kCordoned>
-Result<Report> set_cordon(const Client& client, CordonFlags flags) {
+Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
   Registry& registry = client.registry();
-  const bool one = flags.names.size() == 1;
-  ASSIGN_OR_RETURN(const auto picked,
-                   pick_hosts(client, std::exchange(flags.names, {}), flags.selector));
-  for (const api::Host& host : picked) {
-    flags.names.push_back(host.name());
-    if (!kCordoned) RETURN_IF_ERROR(check_not_held(client.store(), host.name()));
+  for (const std::string& name : flags.names) {
+    RETURN_IF_ERROR(registry.host(name).status());
+    if (!kCordoned) RETURN_IF_ERROR(check_not_held(client.store(), name));
   }
   Report report;
   Deed deed{kCordoned ? "cordon" : "uncordon", flags.reason};
@@ -89,7 +84,7 @@ Result<Report> set_cordon(const Client& client, CordonFlags flags) {
        map_in_parallel(flags.names, [&](const auto& name) { return show_host(client, name); })) {
     ASSIGN_OR_RETURN(hosts.emplace_back(), host);
   }
-  report.json = one ? as_json(hosts.front()) : as_json(hosts);
+  report.json = hosts.size() == 1 ? as_json(hosts.front()) : as_json(hosts);
   return report;
 }
 
@@ -116,8 +111,7 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
 void add_cordon_and_uncordon(Program& program, CLI::App& group) {
   const auto bind = [&](CLI::App& command, auto action) -> CordonFlags& {
     CordonFlags& flags = program.on<CordonFlags>(command, action);
-    add_labels(command, "--selector", flags.selector, "All hosts with this label");
-    add_name(command, "hosts", "host", flags.names, "The hosts")->excludes("--selector");
+    add_name(command, "hosts", "host", flags.names, "The hosts")->required();
     return flags;
   };
   CLI::App& cordon = add_command(group, "cordon", "Let no more VMs onto hosts",

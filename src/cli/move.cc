@@ -56,8 +56,7 @@ Report report_move(const Migration& status, const MoveFlags& flags) {
 }
 
 void announce_dry_run(const MoveFlags& flags) {
-  static std::atomic<bool> announced = false;
-  if (!flags.dry_run || announced.exchange(true)) return;
+  if (!flags.dry_run) return;
   const uint64_t limit = flags.options.bandwidth_bits_per_s();
   tell(fmt::format(
       "A dry run moves nothing, but measures the link by sending {} for about a second.\n",
@@ -95,8 +94,7 @@ Result<Report> move_as_named(const Client& client, const MoveFlags& flags, bool 
     if (!flags.detach)
       tell(fmt::format("Migration {}: {} to {}\n", status.id(), flags.source, flags.destination));
   }
-  if (!flags.detach)
-    status = follow(client, status, deadline, kConfirmationPatience, flags.shows_progress);
+  if (!flags.detach) status = follow(client, status, deadline);
   Report report = report_move(status, flags);
   note_tight_fit(client, as_published(destination), status, report);
   return report;
@@ -130,27 +128,18 @@ Report report_split(const std::vector<Migration>& groups, const MoveFlags& flags
   return {std::move(json), std::move(text), exit};
 }
 
-Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
-  if (!flags.destination.empty() && flags.among.sources == nullptr)
-    return move_as_named(client, flags, drain);
-  DrainOrder order{.source = flags.source,
-                   .options = flags.options,
-                   .split = flags.split,
-                   .ignore_rules = flags.ignore_rules,
-                   .given_up = given_up_for(flags.options),
-                   .destination = flags.destination,
-                   .among = flags.among};
-  (drain ? order.staying : order.going) = flags.vms;
+Result<Report> move_to_neighbours(const Client& client, const MoveFlags& flags) {
+  DrainOrder order{flags.source, flags.vms,          flags.options,
+                   flags.split,  flags.ignore_rules, given_up_for(flags.options)};
   order.options.set_dry_run(flags.dry_run);
   announce_dry_run(flags);
   catch_interrupts();
   ASSIGN_OR_RETURN(PlacedDrain placed, place_drain(client, order));
-  if (flags.on_placed) flags.on_placed();
   const std::optional<Instant> deadline = deadline_for(flags.options);
   for (Migration& status : placed.migrations) {
     if (flags.detach || stopped_waiting || is_final(status)) continue;
     tell(fmt::format("Migration {}: {} to {}\n", status.id(), flags.source, status.destination()));
-    status = follow(client, status, deadline, kConfirmationPatience, flags.shows_progress);
+    status = follow(client, status, deadline);
   }
 
   Report report = placed.migrations.size() == 1 ? report_move(placed.migrations.front(), flags)
@@ -223,7 +212,9 @@ Result<Report> drain(const Client& caller, const MoveFlags& flags) {
   const std::optional<Instant> deadline = deadline_for(flags.options);
   std::optional<FileWatch> files;
   if (!flags.dry_run && !flags.detach) files.emplace(source);
-  ASSIGN_OR_RETURN(Report report, move(client, flags, /*drain=*/true));
+  ASSIGN_OR_RETURN(Report report, flags.destination.empty()
+                                      ? move_to_neighbours(client, flags)
+                                      : move_as_named(client, flags, /*drain=*/true));
   (*report.json)["source_empty"] = false;
   if ((*report.json)["state"] != enum_name(Migration::COMMITTED)) {
     if (before == Cordon::kOfARoll && !flags.dry_run && report.exit != Exit::kRefused)
@@ -238,8 +229,17 @@ Result<Report> drain(const Client& caller, const MoveFlags& flags) {
   return report;
 }
 
-Result<Report> migrate(const Client& client, const MoveFlags& flags) {
-  return move(client, flags, /*drain=*/false);
+Result<Report> migrate(const Client& client, MoveFlags flags) {
+  for (const std::string& name : flags.vms) {
+    ASSIGN_OR_RETURN(const records::Vm vm, client.registry().vm(name));
+    if (flags.source.empty()) flags.source = vm.host();
+    if (vm.host() == flags.source) continue;
+    return invalid(
+        "{} is on {} and {} is on {}, but a group comes from one host: move each host's VMs "
+        "separately",
+        flags.vms.front(), flags.source, name, vm.host());
+  }
+  return move_as_named(client, flags, /*drain=*/false);
 }
 
 }  // namespace caravan

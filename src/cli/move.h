@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "cli/command.h"
-#include "control/fleet/drain.h"
 
 namespace caravan {
 
@@ -19,15 +18,10 @@ struct MoveFlags {
   bool detach = false;
   bool split = false;
   bool ignore_rules = false;
-
-  // For one of several moves at once.
-  bool shows_progress = true;
-  Evacuation among;
-  std::function<void()> on_placed;  // Once its destinations have answered.
 };
 
 Result<Report> drain(const Client& client, const MoveFlags& flags);
-Result<Report> migrate(const Client& client, const MoveFlags& flags);
+Result<Report> migrate(const Client& client, MoveFlags flags);
 
 // caravan drain and caravan migrate.
 void add_move_commands(Program& program);

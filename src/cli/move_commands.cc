@@ -1,25 +1,14 @@
 // The flags of caravan drain and caravan migrate.
 
 #include "cli/command.h"
-#include "cli/evacuate.h"
 #include "cli/flags.h"
 #include "cli/migration_flags.h"
+#include "cli/move.h"
 
 namespace caravan {
 namespace {
 
 void add_move_flags(CLI::App& command, MoveFlags& flags) {
-  CLI::Option* const to =
-      add_name(command, "--to", "host", flags.destination,
-               "Default: the neighbour that leaves most room for growth, then needs least sent");
-  // This drains a host whose VMs fit on no one neighbour; the gain was not measured. It is off
-  // because one group may move while another fails, and a template then takes memory on several
-  // hosts. Turn it on when a refusal proposes a split. No journal entry discusses the flag, but
-  // journal/rolls.md says what VMs lose by moving separately.
-  command
-      .add_flag("--split", flags.split,
-                "If no one neighbour has room to grow in, move separate groups, each all or none")
-      ->excludes(to);
   add_migration_flags(command, flags.options);
   // This empties a host that a rule would hold; the gain was not measured. It is off because it
   // breaks what an operator asked for. Turn it on when the move matters more than the rule.
@@ -40,19 +29,26 @@ void add_move_flags(CLI::App& command, MoveFlags& flags) {
 }
 
 void add_drain(Program& program) {
-  CLI::App& command = add_command(program.root(), "drain", "Cordon hosts and move their VMs away",
+  CLI::App& command = add_command(program.root(), "drain", "Cordon a host and move its VMs away",
                                   "caravan drain h1 --dry-run\n"
-                                  "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit\n"
-                                  "caravan drain --selector rack=r7");
+                                  "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit");
   command.footer(
       command.get_footer() +
-      "\n\nExit code 0 means that each host is empty and may be switched off, unless you "
+      "\n\nExit code 0 means that the host is empty and may be switched off, unless you "
       "gave\n--except, --detach or --dry-run. With 5 it may hold the only copies of its VMs.");
-  DrainFlags& all = program.on<DrainFlags>(command, drain_hosts);
-  MoveFlags& flags = all.move;
-  add_labels(command, "--selector", all.selector, "Empty all hosts with this label");
-  add_name(command, "hosts", "host", all.hosts, "The hosts to empty; none takes another's VMs")
-      ->excludes("--selector");
+  MoveFlags& flags = program.on<MoveFlags>(command, drain);
+  add_name(command, "host", "host", flags.source, "The host to empty")->required();
+  CLI::Option* const to =
+      add_name(command, "--to", "host", flags.destination,
+               "Default: the neighbour that leaves most room for growth, then needs least sent");
+  // This drains a host whose VMs fit on no one neighbour; the gain was not measured. It is off
+  // because one group may move while another fails, and a template then takes memory on several
+  // hosts. Turn it on when a refusal proposes a split. No journal entry discusses the flag, but
+  // journal/rolls.md says what VMs lose by moving separately.
+  command
+      .add_flag("--split", flags.split,
+                "If no one neighbour has room to grow in, move separate groups, each all or none")
+      ->excludes(to);
   // This lets the other VMs go when one cannot; the gain was not measured. It is off because the
   // host is then not empty. Give it for a VM that is pinned or does not fit. No journal entry
   // discusses it.
@@ -63,15 +59,12 @@ void add_drain(Program& program) {
 }
 
 void add_migrate(Program& program) {
-  CLI::App& command = add_command(program.root(), "migrate", "Move a group of VMs to another host",
-                                  "caravan migrate web-0 web-1 --to h2\n"
-                                  "caravan migrate --label role=web");
-  MigrateFlags& flags = program.on<MigrateFlags>(command, migrate_vms);
-  add_labels(command, "--label", flags.labels,
-             "Move all VMs with this label, as one group from each host");
-  add_name(command, "vms", "VM", flags.move.vms, "The VMs to move together, from one host")
-      ->excludes("--label");
-  add_move_flags(command, flags.move);
+  CLI::App& command = add_command(program.root(), "migrate", "Move a group of VMs from one host",
+                                  "caravan migrate web-0 web-1 --to h2");
+  MoveFlags& flags = program.on<MoveFlags>(command, migrate);
+  add_name(command, "vms", "VM", flags.vms, "The VMs to move together")->required();
+  add_name(command, "--to", "host", flags.destination, "The destination")->required();
+  add_move_flags(command, flags);
 }
 
 }  // namespace

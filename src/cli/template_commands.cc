@@ -89,28 +89,16 @@ Result<Report> pick(const Client& client, const TemplateFlags& flags) {
 }
 
 struct CopyFlags {
-  CopyOrder order;
+  std::string name;
   std::vector<std::string> hosts;
-  Selector selector;
+  uint64_t bandwidth_bits_per_s = 0;
 };
 
-Result<Report> roll_out(const Client& client, const CopyFlags& flags) {
-  ASSIGN_OR_RETURN(const auto copies, roll_out_template(client, flags.order, flags.selector));
-  const size_t held = std::ranges::count_if(copies, &api::Template::held);
-  if (held < copies.size()) {
-    tell(fmt::format(
-        "caravan: {} of {} confirmed a copy of template {}; run this again for the rest\n", held,
-        count_of(copies.size(), "host"), flags.order.name));
-  }
-  return Report{as_json(copies), format_list(copies),
-                held == copies.size() ? Exit::kDone : Exit::kFailed};
-}
-
 Result<Report> copy(const Client& client, const CopyFlags& flags) {
-  if (flags.hosts.empty()) return roll_out(client, flags);
   const std::set<std::string> hosts(flags.hosts.begin(), flags.hosts.end());
-  ASSIGN_OR_RETURN(const std::vector<api::Template> copies,
-                   copy_template(client, flags.order, {hosts.begin(), hosts.end()}));
+  ASSIGN_OR_RETURN(
+      const std::vector<api::Template> copies,
+      copy_template(client, flags.name, {hosts.begin(), hosts.end()}, flags.bandwidth_bits_per_s));
   return Report{as_json(copies), format_list(copies)};
 }
 
@@ -156,16 +144,13 @@ void add_create(Program& program, CLI::App& group) {
 void add_copy(Program& program, CLI::App& group) {
   CLI::App& command =
       add_command(group, "copy", "Give hosts a template ahead of time, from any that holds it",
-                  "caravan template copy web --to h2 h3 --bandwidth 200mbit\n"
-                  "caravan template copy web --selector tier=edge");
+                  "caravan template copy web --to h2 h3 --bandwidth 200mbit");
   CopyFlags& flags = program.on<CopyFlags>(command, copy);
-  add_name(command, "name", "template", flags.order.name, "The template")->required();
-  CLI::App& hosts = *command.add_option_group("Hosts")->require_option(1)->footer("");
-  add_name(hosts, "--to", "host", flags.hosts, "These hosts, all or none")->delimiter(',');
-  add_labels(hosts, "--selector", flags.selector, "As many as possible of those with this label");
-  add_count(command, "--max-parallel", flags.order.max_parallel, 1,
-            "The most hosts that fetch at once");
-  add_bandwidth_flag(command, [&](uint64_t rate) { flags.order.bandwidth_bits_per_s = rate; });
+  add_name(command, "name", "template", flags.name, "The template")->required();
+  add_name(command, "--to", "host", flags.hosts, "The hosts to give it to")
+      ->delimiter(',')
+      ->required();
+  add_bandwidth_flag(command, [&](uint64_t rate) { flags.bandwidth_bits_per_s = rate; });
 }
 
 void add_pick(Program& program, CLI::App& group) {

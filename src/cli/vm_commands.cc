@@ -142,14 +142,10 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
   return make(client, flags, parent.pages());
 }
 
-Result<Report> list(const Client& client, VmFilter filter, bool json) {
+Result<Report> list(const Client& client, const VmFilter& filter, bool json) {
   const Status whole = check_nobody_awaited(client.store(), "be sure to list every VM");
   if (!absl::IsFailedPrecondition(whole)) RETURN_IF_ERROR(whole);
   if (!whole.ok()) warn(message_of(whole));
-  filter.on_unknown_templates = [](size_t count) {
-    warn(fmt::format("this leaves out {} whose template release 0.1.0 did not record",
-                     count_of(count, "VM")));
-  };
   ASSIGN_OR_RETURN(const std::vector<api::Vm> vms, list_vms(client, filter));
   if (std::ranges::any_of(vms, &api::Vm::published))
     tell("As the hosts last published them, so steps may be minutes old; --live asks each host.\n");
@@ -315,7 +311,6 @@ void add_vm_commands(Program& program) {
         return list(client, given, program.wants_json());
       });
   add_name(listing, "--host", "host", filter.host, "Only this host's");
-  add_name(listing, "--template", "template", filter.template_name, "Only those made from this");
   add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
   add_labels(listing, "--label", filter.labels, "Only those that have this label themselves");
   add_count(listing, "--limit", filter.limit, 1, "Only the first so many");

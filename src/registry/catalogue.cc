@@ -230,10 +230,6 @@ Page Catalogue::list_vms(const Query& query) const {
     const auto own = labels_.find(vm.name());
     const bool labelled = own != labels_.end() && own->second.uid() == vm.uid();
     if (needs_labels && !(labelled && includes(own->second.labels(), query.labels()))) return true;
-    if (!query.template_name().empty() && vm.template_name() != query.template_name()) {
-      if (vm.template_name().empty()) page.set_unknown_templates(page.unknown_templates() + 1);
-      return true;
-    }
     if (!filling.has_room_for(vm.name())) return false;
     filling.bytes += (*page.add_vms() = vm).ByteSizeLong();
     if (labelled)

@@ -51,7 +51,6 @@ Result<FoundVms> find_vms(Store& store, Query query) {
     std::ranges::move(*page.mutable_vms(), std::back_inserter(found.vms));
     for (const auto& [vm, own] : page.labels())
       found.labels[vm].insert(own.labels().begin(), own.labels().end());
-    found.unknown_templates += page.unknown_templates();
     return page.vms_size();
   }));
   return found;

@@ -21,7 +21,6 @@ Result<std::vector<HostEntry>> find_hosts(Store& store, store::Query query);
 struct FoundVms {
   std::vector<records::Vm> vms;                                      // With their true owners.
   std::map<std::string, std::map<std::string, std::string>> labels;  // Of those that have any.
-  size_t unknown_templates = 0;
 };
 Result<FoundVms> find_vms(Store& store, store::Query query);
 

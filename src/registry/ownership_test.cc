@@ -316,7 +316,6 @@ TEST_P(OwnershipTest, TheLargestGroupHasOneOwnerThroughoutItsTransferAndCanBeTak
   auto vms = group_on(source, kMaxMigrating, std::string(kMaxNameBytes - 4, 'v'), UINT64_MAX);
   std::vector<std::string> names;
   for (records::Vm& vm : vms) {
-    vm.set_template_name(std::string(kMaxNameBytes, 't'));
     names.push_back(vm.name());
   }
   for (const auto some : batches_of<records::Vm>(vms, kMaxGroup))

@@ -19,10 +19,7 @@ COMMANDS = [
     "vm list --host oslo0 --published",
     "fleet roll --selector site=oslo --dry-run",
     "fleet roll --selector rack=r7 --dry-run",
-    "fleet rebalance --selector site=oslo --dry-run",
-    "template copy web --selector site=oslo",
     "drain oslo0 --dry-run",
-    "migrate --label role=db --dry-run",
 ]
 
 

@@ -39,7 +39,6 @@ def test_a_refused_file_becomes_untagged_and_can_be_picked(cluster):
     cluster.await_recovery()
 
     assert (copies(cluster, "held"), copies(cluster, "untagged")) == ({("b", 2)}, {("a", 1)})
-    assert "leaves out 1 VM" in cluster.cli.run("vm", "list", "--template", "web").stderr
     assert version_on(cluster, "a") == 2
     cluster.cli("template", "pick", "web", older)
     assert version_on(cluster, "b") == 1

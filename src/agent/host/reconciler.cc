@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 
 #include "agent/host/quarantine.h"
 #include "registry/judge.h"
@@ -154,15 +153,14 @@ void Reconciler::take_note(const calls::Synced& answer) {
   unrecorded_ = {answer.unrecorded().begin(), answer.unrecorded().end()};
 
   const std::set<uint64_t> known = std::exchange(lost_, {});
-  std::map<std::string, std::vector<std::string>> news;  // By template.
+  std::vector<std::string> news;
   for (const records::Vm& vm : answer.lost()) {
     lost_.insert(vm.uid());
-    if (!known.contains(vm.uid())) news[vm.template_name()].push_back(vm.name());
+    if (!known.contains(vm.uid())) news.push_back(vm.name());
   }
   host_.vms_lost = lost_.size();
-  for (const auto& [origin, names] : news) {
-    const std::string what = fmt::format("VMs{}{}: {}", origin.empty() ? "" : " of template ",
-                                         origin, fmt::join(names, ", "));
+  if (!news.empty()) {
+    const std::string what = fmt::format("VMs: {}", fmt::join(news, ", "));
     spdlog::error("lost, with no process left on this host: {}", what);
     if (on_loss_) on_loss_(what);
   }

@@ -270,11 +270,8 @@ Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
   query.set_owner(filter.host);
   query.mutable_selector()->insert(filter.selector.begin(), filter.selector.end());
   query.mutable_labels()->insert(filter.labels.begin(), filter.labels.end());
-  query.set_template_name(filter.template_name);
   query.set_limit(filter.limit);
   ASSIGN_OR_RETURN(const FoundVms found, find_vms(client.store(), query));
-  if (found.unknown_templates > 0 && filter.on_unknown_templates)
-    filter.on_unknown_templates(found.unknown_templates);
   ASSIGN_OR_RETURN(Vms vms, survey(client, found.vms, filter.most_asked));
   for (api::Vm& vm : vms) {
     if (const auto own = found.labels.find(vm.name()); own != found.labels.end())

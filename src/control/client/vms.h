@@ -3,7 +3,6 @@
 // VMs as an operator sees them. The registry says which exist and who owns each, and the owner says
 // how it is doing. One that its owner cannot account for is LOST, with a note.
 
-#include <functional>
 #include <string>
 #include <vector>
 
@@ -18,14 +17,11 @@ namespace caravan {
 inline constexpr size_t kMostOwnersAsked = 256;
 
 struct VmFilter {
-  std::string host;           // Their owner. Empty is any.
-  Selector selector;          // Of their owners.
-  Labels labels;              // Their own.
-  std::string template_name;  // What they were made from. Empty is any.
-  size_t limit = 0;           // The first so many by name. 0 is all.
+  std::string host;   // Their owner. Empty is any.
+  Selector selector;  // Of their owners.
+  Labels labels;      // Their own.
+  size_t limit = 0;   // The first so many by name. 0 is all.
   size_t most_asked = kMostOwnersAsked;
-  // Is told how many VMs `template_name` leaves out because nobody knows their template, if any.
-  std::function<void(size_t)> on_unknown_templates;
 };
 
 Result<std::vector<api::Vm>> list_vms(const Client& client, const VmFilter& filter = {});

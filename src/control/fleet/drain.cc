@@ -25,15 +25,8 @@ using api::Migration;
 constexpr size_t kShortList = 12;
 
 Result<Fleet> candidates_for(const Client& client, const DrainOrder& order) {
-  if (!order.destination.empty()) {
-    ASSIGN_OR_RETURN(const HostEntry named, client.registry().host(order.destination));
-    return Fleet{{order.destination, as_published(named)}};
-  }
   ASSIGN_OR_RETURN(Fleet site, read_neighbourhood(client, order.source));
-  std::erase_if(site, [&](const auto& host) {
-    return host.first == order.source ||
-           (order.among.sources != nullptr && order.among.sources->contains(host.first));
-  });
+  site.erase(order.source);
   return site;
 }
 
@@ -44,9 +37,6 @@ Result<RuleMap> rules_for(const Client& client, const DrainOrder& order) {
   ASSIGN_OR_RETURN(Fleet hosts, candidates_for(client, order));
   hosts.try_emplace(order.source);
   ASSIGN_OR_RETURN(RuleMap rules, read_rule_map(client, hosts));
-  if (order.among.bookings != nullptr) {
-    for (const auto& [host, bound] : order.among.bookings->bound) rules.add(host, bound);
-  }
   return rules;
 }
 
@@ -65,45 +55,16 @@ Result<std::vector<api::Host>> neighbours_for(const Client& client, const DrainO
     return host.state() == api::Host::READY ? ask_agent(client, host) : host;
   });
   std::ranges::move(best, hosts.begin());
-  if (order.among.bookings != nullptr) {
-    for (const auto& [name, booked] : order.among.bookings->groups) {
-      const auto host = std::ranges::find(hosts, name, &api::Host::name);
-      if (host != hosts.end()) arrive(*host, booked);
-    }
-  }
   rank(hosts, group, order.source);
   return hosts;
-}
-
-Result<api::Census> survey_for(const AgentClient& source, const DrainOrder& order) {
-  ASSIGN_OR_RETURN(api::Census group, source.survey(order.staying));
-  if (order.going.empty()) return group;
-  const VmNames present = names_in(group);
-  for (const std::string& vm : order.going) {
-    if (!present.contains(vm)) {
-      return error(Code::kFailedPrecondition, "{0} does not run on {1}; see `caravan vm show {0}`",
-                   vm, order.source);
-    }
-  }
-  return part_of(group, VmNames(order.going.begin(), order.going.end()));
-}
-
-void book(Bookings& bookings, const Migration& fit, const api::Census& group, Bindings bound) {
-  const VmNames vms(fit.vms().begin(), fit.vms().end());
-  std::erase_if(bound, [&](const Binding& binding) { return !vms.contains(binding.vm); });
-  bookings.groups.emplace_back(fit.destination(), part_of(group, vms));
-  bookings.bound.emplace_back(fit.destination(), std::move(bound));
 }
 
 // A roll gives these reasons too, so they name each command in full.
 std::string why_none_fits(const DrainOrder& order, const api::Placement& placement) {
   const std::string& source = order.source;
-  const std::string command =
-      order.going.empty() ? "caravan drain " + source : "caravan migrate VM...";
+  const std::string command = "caravan drain " + source;
   const auto& candidates = placement.candidates();
   const std::string by_name = fmt::format("name a host with `{} --to HOST`", command);
-  if (candidates.empty() && order.among.sources != nullptr)
-    return fmt::format("{} has no neighbour that VMs are not leaving too; {}", source, by_name);
   if (candidates.empty()) {
     return fmt::format(
         "no other host has the site of {}; give it and its neighbours the same `site` label, or {}",
@@ -152,9 +113,8 @@ Result<Migration> refuse(const Client& client, const std::string& source,
 api::StartMigrationRequest request_for(const DrainOrder& order, const std::string& destination) {
   api::StartMigrationRequest request;
   request.set_destination(destination);
-  request.set_drain(order.going.empty());
-  const auto& named = request.drain() ? order.staying : order.going;
-  const VmNames once(named.begin(), named.end());
+  request.set_drain(true);
+  const VmNames once(order.staying.begin(), order.staying.end());
   request.mutable_vms()->Assign(once.begin(), once.end());
   *request.mutable_options() = order.options;
   return request;
@@ -212,7 +172,7 @@ Status start_groups(const Client& client, const DrainOrder& whole, const api::Pl
                     std::vector<Migration>& started) {
   // An agent can tell that a drainer's groups are a drain only by the cordon.
   if (client.security() && client.security()->holder().role == Principal::Role::kDrainer &&
-      whole.going.empty() && !whole.options.dry_run())
+      !whole.options.dry_run())
     RETURN_IF_ERROR(take_cordon(client, whole.source));
   for (const api::Placement::Group& group : placement.split()) {
     api::StartMigrationRequest request;
@@ -229,7 +189,7 @@ Status start_groups(const Client& client, const DrainOrder& whole, const api::Pl
     admitted |= status.state() != Migration::REFUSED && status.state() != Migration::ADMITTING &&
                 !whole.options.dry_run();
   }
-  return admitted && whole.going.empty() ? take_cordon(client, whole.source) : ok();
+  return admitted ? take_cordon(client, whole.source) : ok();
 }
 
 Result<std::vector<Migration>> start_split(const Client& client, const DrainOrder& whole,
@@ -357,15 +317,10 @@ Result<Migration> offer_drain(const Client& client, const DrainOrder& order,
 Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(order.source));
   RETURN_IF_ERROR(source.get_host().status());  // A silent agent is found out sooner so.
-  ASSIGN_OR_RETURN(const api::Census group, survey_for(source, order));
+  ASSIGN_OR_RETURN(const api::Census group, source.survey(order.staying));
   ASSIGN_OR_RETURN(const RuleMap rules, rules_for(client, order));
   const Bindings bound = movers_among(rules.on(order.source), request_for(order, ""));
-  ASSIGN_OR_RETURN(PlacedDrain drain, place(client, order, group, bound, rules));
-  for (const Migration& status : drain.migrations) {
-    if (status.state() == Migration::FITS && order.among.bookings != nullptr)
-      book(*order.among.bookings, status, group, bound);
-  }
-  return drain;
+  return place(client, order, group, bound, rules);
 }
 
 }  // namespace caravan

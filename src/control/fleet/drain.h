@@ -4,7 +4,6 @@
 // the two agents' alone, and goes on without the caller.
 
 #include <functional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -14,28 +13,13 @@
 
 namespace caravan {
 
-// The room that a command's dry runs have found so far, which no destination has reserved.
-struct Bookings {
-  std::vector<std::pair<std::string, api::Census>> groups;  // With their destinations.
-  std::vector<std::pair<std::string, Bindings>> bound;
-};
-
-// For a move that is one of a command's several. Those that share `bookings` are placed in turn.
-struct Evacuation {
-  const std::set<std::string>* sources = nullptr;  // None of them takes VMs.
-  Bookings* bookings = nullptr;
-};
-
 struct DrainOrder {
   std::string source;
   std::vector<std::string> staying;
   api::MigrationOptions options;
   bool split = false;  // If no single host fits, or only tightly, move separate groups.
   bool ignore_rules = false;
-  GivenUp given_up;                // Once it says so, nothing more is started or waited for.
-  std::vector<std::string> going;  // If there are any, only they move, and nothing is cordoned.
-  std::string destination;         // If there is one, it stands for all the neighbours.
-  Evacuation among;
+  GivenUp given_up;  // Once it says so, nothing more is started or waited for.
 };
 
 // Has the source's agent start it, unless a rule forbids that. Then it is REFUSED, like any other.

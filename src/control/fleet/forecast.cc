@@ -222,13 +222,6 @@ class DryRun {
     ++drains_;
     if (step.site->fleet.contains(member.destination()))
       add_move(step, {name, member.destination(), names_in(group)}).set_tight(member.tight());
-    for (const api::Placement::Group& part : member.split()) {
-      const VmNames vms = names_in(part_of(group, VmNames(part.vms().begin(), part.vms().end())));
-      if (vms.empty() || !step.site->fleet.contains(part.destination())) continue;
-      api::RollForecast::Move& move = add_move(step, {name, part.destination(), vms});
-      move.set_tight(part.tight());
-      move.mutable_vms()->Assign(vms.begin(), vms.end());
-    }
     drains_ms_ += step.moves.empty() ? sending_ms(group, {}) : step.ends_ms - now_ms_;
     return step.moves.empty() ? error(Code::kResourceExhausted, "no room") : ok();
   }
@@ -311,7 +304,7 @@ class DryRun {
     --site.under_way;
     const RollHost& member = *find_host(site.roll, name);
     const RollHost* const taker = find_host(site.roll, member.destination());
-    if (!result.ok() || member.step() == RollHost::REFILLING || !member.split().empty() ||
+    if (!result.ok() || member.step() == RollHost::REFILLING ||
         (taker != nullptr && taker->step() != RollHost::DONE))
       site.chains.reset();
     end_step(site.roll, site.fleet.at(name), result, date_ms());

@@ -219,13 +219,6 @@ Status HostTask::check_in_charge() const {
 }
 
 Status HostTask::drain() const {
-  for (const api::Placement::Group& part : host.split()) {
-    ASSIGN_OR_RETURN(Owners owners, locate({part.vms().begin(), part.vms().end()}));
-    if (!owners.contains(host.name())) continue;  // An earlier runner has moved them.
-    RETURN_IF_ERROR(move(owners[host.name()], host.name(), part.destination()));
-    ASSIGN_OR_RETURN(const uint32_t left, count_vms_when_quiet());
-    if (left == 0) return ok();
-  }
   RETURN_IF_ERROR(check_in_charge());
   const DrainOrder order{.source = host.name(), .options = options.migration()};
   api::Migration status;

@@ -190,15 +190,13 @@ void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
   }
   if (!turn.lodgers_of.empty()) {
     find_host(roll, turn.lodgers_of)->set_has_lodgers(true);
-  } else if (host.split().empty() &&
-             std::cmp_equal(fleet.at(host.name()).vms(), host.lodgers_size())) {
+  } else if (std::cmp_equal(fleet.at(host.name()).vms(), host.lodgers_size())) {
     clear_lodgers(host);  // The drain that was to double them up has failed.
   }
   if (host.started_unix_ms() == 0) host.set_started_unix_ms(now_ms);
   host.clear_hook_ended_unix_ms();
   host.set_step(RollHost::DRAINING);
   host.set_destination(turn.destination);
-  host.mutable_split()->Assign(turn.split.begin(), turn.split.end());
   host.set_tight(turn.tight);
   host.set_cordoned(true);
   host.clear_reason();
@@ -210,13 +208,6 @@ void end_turn(RollHost& host, RollHost::Step step, const std::string& reason, in
   host.set_ended_unix_ms(now_ms);
   host.clear_hook_output();
   if (step == RollHost::DONE) host.clear_half_serviced();
-}
-
-std::vector<std::string> destinations_of(const RollHost& host) {
-  std::vector<std::string> names;
-  if (!host.destination().empty()) names.push_back(host.destination());
-  for (const api::Placement::Group& part : host.split()) names.push_back(part.destination());
-  return names;
 }
 
 uint32_t count_hosts(const Roll& roll, RollHost::Step step) {

@@ -46,8 +46,6 @@ inline bool awaits_refill(const api::RollHost& host) {
 inline bool is_under_way(const api::RollHost& host) {
   return host.step() > api::RollHost::PENDING && host.step() < api::RollHost::DONE;
 }
-// Where its drain is to go. None if placement is to choose.
-std::vector<std::string> destinations_of(const api::RollHost& host);
 uint32_t count_hosts(const api::Roll& roll, api::RollHost::Step step);
 // Null if it is not in the roll.
 api::RollHost* find_host(api::Roll& roll, const std::string& name);

@@ -13,9 +13,9 @@ using api::RollHost;
 
 std::string describe(const RollHost& host, RollHost::Step before) {
   std::string text = enum_name(host.step());
-  if (host.step() == RollHost::DRAINING && !destinations_of(host).empty()) {
-    text += fmt::format(" to {}{}", fmt::join(destinations_of(host), " and "),
-                        host.tight() ? ", which is a tight fit" : "");
+  if (host.step() == RollHost::DRAINING && !host.destination().empty()) {
+    text +=
+        fmt::format(" to {}{}", host.destination(), host.tight() ? ", which is a tight fit" : "");
   }
   if (host.step() == RollHost::REFILLING)
     text += fmt::format(" with the VMs that {} had", host.refill_from());

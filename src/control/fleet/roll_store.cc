@@ -32,10 +32,6 @@ Status validate_host(const api::RollHost& host, const std::string& key) {
   if (!key.ends_with("/" + host.name())) return invalid("it is the record of '{}'", host.name());
   RETURN_IF_ERROR(check_name("host", host.name()));
   for (const std::string& vm : host.lodgers()) RETURN_IF_ERROR(check_name("VM", vm));
-  for (const api::Placement::Group& part : host.split()) {
-    RETURN_IF_ERROR(check_name("host", part.destination()));
-    for (const std::string& vm : part.vms()) RETURN_IF_ERROR(check_name("VM", vm));
-  }
   return host.destination().empty() ? ok() : check_name("host", host.destination());
 }
 

@@ -179,8 +179,9 @@ class Runner {
     for (const auto& [name, ending] : endings) {
       for (const api::Host& host : ending.seen) view_.note_seen(host);
       RollHost& member = *find_host(next, name);
+      // The next turn may come before the rules are read again.
       if (ending.step == RollHost::DRAINING && ending.result.ok() && ending.seen.size() > 1)
-        note_drained(member, ending.seen.back().name());
+        view_.rules.move_all(name, ending.seen.back().name());
       // Its hook was not started, so it is as if the drain had ended so.
       if (ending.step == RollHost::DRAINING && member.step() == RollHost::SERVICING)
         member.set_step(RollHost::DRAINING);
@@ -209,13 +210,6 @@ class Runner {
       go_on();
     }
     return next;
-  }
-
-  // The next turn may come before the rules are read again.
-  void note_drained(const RollHost& host, const std::string& destination) {
-    for (const api::Placement::Group& part : host.split())
-      view_.rules.move({part.vms().begin(), part.vms().end()}, host.name(), part.destination());
-    view_.rules.move_all(host.name(), destination);
   }
 
   Status name_new_lodgers(api::Roll& next) const {
@@ -317,9 +311,9 @@ class Runner {
   }
 
   // Placement may have chosen it. The host's VMs were named then, since it may have doubled up.
-  std::vector<std::string> drained_to(const RollHost& host) const {
-    if (!destinations_of(host).empty() || host.lodgers().empty()) return destinations_of(host);
-    return {client_.registry().vm(host.lodgers(0)).value_or(records::Vm()).host()};
+  std::string drained_to(const RollHost& host) const {
+    if (!host.destination().empty() || host.lodgers().empty()) return host.destination();
+    return client_.registry().vm(host.lodgers(0)).value_or(records::Vm()).host();
   }
 
   Ending perform(const HostTask& task, const std::vector<std::string>& lodgers) const {
@@ -341,7 +335,7 @@ class Runner {
     // What is seen of the host next then shows what its files hold now.
     if (draining && ending.result.ok() && !task.options.exec().empty())
       ending.result = agent.ok() ? agent->check_templates().status() : agent.status();
-    if (draining) std::ranges::move(drained_to(host), std::back_inserter(involved));
+    if (draining) involved.push_back(drained_to(host));
     for (const std::string& name : involved) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())

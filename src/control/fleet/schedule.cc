@@ -45,7 +45,7 @@ class Site {
     has_special_hosts_ |= member.progress->failed_attempts() > 0;
     if (member.progress->retry_unix_ms() <= now_ms) {
       due_.push_back(member);
-    } else if (host.vms() == 0 || !member.progress->split().empty()) {
+    } else if (host.vms() == 0) {
       idle_ = false;  // It may yet become a spare.
     }
   }
@@ -69,9 +69,7 @@ class Site {
     if (!turn) return !to_survey_.empty();
     for (std::vector<Member>* const members : {&due_, &spares_, &occupied_}) {
       std::erase_if(*members, [&](const Member& each) {
-        return each.name() == turn->host || each.name() == turn->destination ||
-               std::ranges::count(turn->split, each.name(), &api::Placement::Group::destination) >
-                   0;
+        return each.name() == turn->host || each.name() == turn->destination;
       });
     }
     note_under_way(true);
@@ -138,8 +136,8 @@ class Site {
     if (!best || other.headroom.risk() < best->headroom.risk()) best = std::move(other);
   }
 
-  // A host's figures count templates that no VM maps, and say nothing of single VMs. So before a
-  // site waits or settles for little room, its hosts are surveyed.
+  // A host's figures count templates that no VM maps. So before a site waits or settles for little
+  // room, its hosts are surveyed.
   std::optional<Turn> choose() {
     std::optional<Option> best = along_a_chain();
     if (best && !best->cramps) return best->turn;
@@ -147,10 +145,7 @@ class Site {
     if (!idle_) return std::nullopt;
     if (through_) return refill();
     if (std::optional<Option> doubled = doubling_up()) keep_roomier(best, *std::move(doubled));
-    if (!best || best->headroom.cover() < 1) {
-      if (waits_for_surveys(due_)) return std::nullopt;
-      if (std::optional<Option> split = splitting()) keep_roomier(best, *std::move(split));
-    }
+    if ((!best || best->turn.tight) && waits_for_surveys(due_)) return std::nullopt;
     if (best) return best->turn;
     if (due_.empty()) return std::nullopt;
     return Turn{.host = due_.back().name(), .lodgers_of = due_.back().name()};
@@ -185,62 +180,13 @@ class Site {
     return best;
   }
 
-  // Of the emptiest host whose VMs can be split. They will come together again.
-  std::optional<Option> splitting() const {
-    for (const Member& due : due_ | std::views::reverse | std::views::take(kLookAhead)) {
-      std::vector<api::Host> others;
-      for (const std::vector<Member>* const members : {&spares_, &occupied_}) {
-        for (const Member& other : *members) {
-          if (other.host != due.host) others.push_back(*other.host);
-        }
-      }
-      const api::Census& group = survey_of(due);
-      Option option{{.host = due.name(), .lodgers_of = due.name()}};
-      option.turn.split =
-          propose_split(group, others, rules_->on(due.name()), *rules_, PartFamilies::kOnlyToFit);
-      if (option.turn.split.size() < 2) continue;
-      for (const api::Placement::Group& part : option.turn.split) {
-        const Headroom there =
-            headroom_with(part_of(group, VmNames(part.vms().begin(), part.vms().end())),
-                          *std::ranges::find(others, part.destination(), &api::Host::name));
-        if (there.cover() < option.headroom.cover()) option.headroom = there;
-        option.turn.tight |= part.tight();
-      }
-      return option;
-    }
-    return std::nullopt;
-  }
-
-  // The last group to be put with others is the first to leave, since that undoes the steps in
-  // order. It goes to a host that has no VMs, or failing that only lodgers.
-  std::optional<Turn> refill() {
-    if (lodgers_.empty()) return std::nullopt;
-    const Member& origin = *std::ranges::max_element(
-        lodgers_, {}, [](const Member& each) { return each.progress->started_unix_ms(); });
-    std::vector<Member> homes;
-    std::ranges::copy_if(spares_, std::back_inserter(homes), &Member::in_roll);
-    if (homes.empty() && !waits_for_surveys(occupied_)) {
-      std::ranges::copy_if(occupied_, std::back_inserter(homes), [&](const Member& each) {
-        return each.in_roll() && each.is(RollHost::DONE) && has_only_lodgers(each);
-      });
-    }
-    if (homes.empty()) return std::nullopt;
-    const VmNames own(origin.progress->lodgers().begin(), origin.progress->lodgers().end());
-    const auto room = [&](const Member& home) {
-      return std::pair(part_of(survey_of(home), own).guests_size(), free_bytes(*home.host));
-    };
-    return Turn{.host = std::ranges::max_element(homes, {}, room)->name(),
-                .lodgers_of = origin.name(),
+  std::optional<Turn> refill() const {
+    auto own = spares_ | std::views::filter(&Member::in_roll);
+    if (lodgers_.empty() || own.empty()) return std::nullopt;
+    const auto room = [](const Member& spare) { return free_bytes(*spare.host); };
+    return Turn{.host = std::ranges::max_element(own, {}, room)->name(),
+                .lodgers_of = lodgers_.front().name(),
                 .kind = Turn::Kind::kRefill};
-  }
-
-  bool has_only_lodgers(const Member& member) const {
-    VmNames others = names_in(survey_of(member));
-    if (others.empty()) return false;
-    for (const Member& origin : lodgers_) {
-      for (const std::string& vm : origin.progress->lodgers()) others.erase(vm);
-    }
-    return others.empty();
   }
 
   // A tight fit is worst. Otherwise a serviced host is better, and then one with fewer VMs, since

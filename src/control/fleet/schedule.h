@@ -8,9 +8,8 @@
 //
 // A drain that would leave its VMs short of room to grow, and shorter than they are, comes last.
 //
-// Only a site that cannot go on otherwise makes a spare. It puts one host's VMs with those of
-// another, or splits them among several. When the site is through, a group that was put with others
-// refills the spare that is left over.
+// Only a site that cannot go on otherwise doubles two groups up on one host, which makes a spare.
+// When the site is through, one of the two refills the spare that is left over.
 
 #include <memory>
 #include <optional>
@@ -18,7 +17,6 @@
 #include <vector>
 
 #include "control/fleet/roll.h"
-#include "control/fleet/split.h"
 
 namespace caravan {
 
@@ -26,15 +24,14 @@ struct Turn {
   enum class Kind { kDrain, kRefill };
 
   std::string host;
-  // Empty for a split, if the host has no VMs, or if they seem to fit nowhere and waiting cannot
-  // help. Then placement has the last word.
+  // Empty if the host has no VMs, or if they seem to fit nowhere and waiting cannot help. Then
+  // placement has the last word.
   std::string destination;
   // The host whose VMs are to leave again in the end, if the drain may double up. For a refill, the
   // one whose VMs `host` takes.
   std::string lodgers_of;
   Kind kind = Kind::kDrain;
   bool tight = false;  // The VMs are expected to outgrow the destination.
-  Split split;
 };
 
 struct Turns {

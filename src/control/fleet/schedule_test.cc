@@ -31,7 +31,6 @@ class Schedule : public testing::Test {
     const auto survey = [&](Fleet&, const std::vector<std::string>& names) {
       Surveys asked;
       for (const std::string& name : names) asked[name] = surveys_[name];
-      surveyed_ += names.size();
       return asked;
     };
     return forecast(must(make_roll("r1", options_, fleet_, 0)), fleet_, rules_, 1min, survey);
@@ -61,7 +60,6 @@ class Schedule : public testing::Test {
   Fleet fleet_;
   RuleMap rules_;
   Surveys surveys_;
-  size_t surveyed_ = 0;
 };
 
 // With a look at every host for each turn, this would outlast its timeout.
@@ -146,52 +144,10 @@ TEST_F(Schedule, MakesASpareAndGivesItBack) {
   EXPECT_THAT(moves_of(play(3)), ElementsAre("h1>h2", "h2>h1", "h0>h2", "h1>>h0"));
 }
 
-TEST_F(Schedule, SplitsAHostThatFitsOnNoOtherAndGathersItsVmsInTheEnd) {
+TEST_F(Schedule, ServicesNoHostOfASiteWhereNoneFitsOnAnother) {
   for (const char* name : {"h0", "h1", "h2"}) add_surveyed(name, 6);
-  const api::RollForecast plan = play();
-  EXPECT_THAT(moves_of(plan), ElementsAre("h2>h0", "h2>h1", "h0>h2", "h1>h0", "h0>>h1", "h2>>h1"));
-  EXPECT_THAT(plan.waves(0).moves(0).vms(),
-              ElementsAre("h2-0-0", "h2-0-1", "h2-1-0", "h2-1-1", "h2-2-0", "h2-2-1"));
-  EXPECT_EQ(plan.vms_moved_again(), 12);
-  EXPECT_EQ(plan.most_vms_after(), 12);
-}
-
-TEST_F(Schedule, SplitsAnotherHostIfTheEmptiestCannotBeSplit) {
-  for (const char* name : {"h0", "h1"}) add_surveyed(name, 6);
-  add_surveyed("h2", 0);
-  arrive(fleet_["h2"], surveys_["h2"], family_of("large", 1, 550));
-  EXPECT_EQ(play().hosts_serviced(), 3);
-  EXPECT_THAT(play().not_refilled(), IsEmpty());
-}
-
-TEST_F(Schedule, ASiteThatCanDoWithoutAnyOneHostIsServicedAndEndsAsItBegan) {
-  std::mt19937 random(1);
-  int splits = 0;
-  for (int trial = 0; trial < 200; ++trial) {
-    std::vector<int> families(3 + random() % 6);
-    for (int& count : families) count = 4 + random() % 5;
-    if (std::reduce(families.begin(), families.end()) > 9 * (std::ssize(families) - 1)) continue;
-    fleet_.clear();
-    for (size_t i = 0; i < families.size(); ++i) add_surveyed(fmt::format("h{}", i), families[i]);
-
-    const api::RollForecast plan = play(1 + random() % 3);
-    SCOPED_TRACE(testing::PrintToString(families));
-    ASSERT_EQ(plan.hosts_serviced(), families.size());
-    ASSERT_THAT(plan.not_refilled(), IsEmpty());
-    ASSERT_EQ(plan.most_vms_after(), plan.most_vms_before());
-    splits += plan.waves(0).moves(0).vms().empty() ? 0 : 1;
-  }
-  EXPECT_GT(splits, 50);
-}
-
-TEST_F(Schedule, ForecastsManySitesAndSurveysOnlyThoseWithoutASpare) {
-  constexpr int kSites = 100;
-  for (int site = 0; site < kSites; ++site) {
-    for (int i = 0; i < 4; ++i)
-      add_surveyed(fmt::format("s{}-{}", site, i), site % 2 + i == 0 ? 0 : 6, std::to_string(site));
-  }
-  EXPECT_EQ(play(kSites * 2 / 5).hosts_serviced(), kSites * 4);
-  EXPECT_EQ(surveyed_, kSites * 2);
+  EXPECT_THAT(play().stranded(), ElementsAre("h0", "h1", "h2"));
+  EXPECT_TRUE(is_futile(play()));
 }
 
 TEST_F(Schedule, MakesItsSpareOnAHostThatNeedsNoService) {

@@ -23,26 +23,6 @@ Result<Fleet> read_neighbourhood(const Client& client, const std::string& host) 
   return fleet;
 }
 
-Result<std::vector<api::Host>> pick_hosts(const Client& client,
-                                          const std::vector<std::string>& names,
-                                          const Selector& selector) {
-  if (names.empty() && selector.empty()) return invalid("name a host, or give --selector");
-  std::vector<api::Host> hosts;
-  std::set<std::string> seen;
-  for (const Result<HostEntry>& entry :
-       map_in_parallel(names, [&](const auto& name) { return client.registry().host(name); })) {
-    RETURN_IF_ERROR(entry.status());
-    if (seen.insert(entry->record.name()).second) hosts.push_back(as_published(*entry));
-  }
-  if (!names.empty()) return hosts;
-  ASSIGN_OR_RETURN(Fleet fleet, read_fleet(client, selector));
-  for (api::Host& host : fleet | std::views::values) {
-    if (matches(host, selector)) hosts.push_back(std::move(host));
-  }
-  if (!hosts.empty()) return hosts;
-  return error(Code::kNotFound, "no host matches the selector; see `caravan host list`");
-}
-
 Fleet with_live_figures(const Client& client, Fleet fleet) {
   if (fleet.size() > kMostHostsAsked) return fleet;
   std::vector<api::Host> alive;

@@ -16,12 +16,6 @@ Result<Fleet> read_fleet(const Client& client, const Selector& selector = {});
 // The same for one host.
 Result<Fleet> read_neighbourhood(const Client& client, const std::string& host);
 
-// The hosts of these names, each once, or else those that the selector picks. It is an error to
-// give neither, or to pick none.
-Result<std::vector<api::Host>> pick_hosts(const Client& client,
-                                          const std::vector<std::string>& names,
-                                          const Selector& selector);
-
 // With their agents' figures of this moment, unless there are too many to ask.
 Fleet with_live_figures(const Client& client, Fleet fleet);
 

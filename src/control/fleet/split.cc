@@ -150,7 +150,7 @@ class Divider {
 }  // namespace
 
 Split propose_split(const api::Census& group, std::vector<api::Host> hosts, const Bindings& bound,
-                    const RuleMap& rules, PartFamilies parting) {
+                    const RuleMap& rules) {
   std::erase_if(hosts, std::not_fn(takes_vms));
   std::ranges::stable_sort(hosts, std::greater(), free_bytes);
   const Divider divider(group, hosts, bound, rules);
@@ -158,7 +158,6 @@ Split propose_split(const api::Census& group, std::vector<api::Host> hosts, cons
   std::vector<std::pair<Demand, Division>> found;
   double best_cover = 0;
   for (const bool families_whole : {true, false}) {
-    if (!found.empty() && parting == PartFamilies::kOnlyToFit) break;
     for (int step = 0; step <= kSteps; ++step) {
       const Demand demand{families_whole, static_cast<double>(step) / kSteps};
       if (std::optional<Division> division = divider.divide(demand)) {

@@ -11,14 +11,10 @@ namespace caravan {
 
 using Split = std::vector<api::Placement::Group>;
 
-// When a family may be parted. Its frames are then copied for good, even if it meets again.
-enum class PartFamilies { kForRoomToGrow, kOnlyToFit };
-
 // Of the divisions among the ready ones of `hosts` that leave about the most room for growth, this
 // is the one that keeps the most sharing. It may have a single part. It is empty if nothing fits,
 // or not without breaking a rule. `bound` are the group's.
 Split propose_split(const api::Census& group, std::vector<api::Host> hosts,
-                    const Bindings& bound = {}, const RuleMap& rules = {},
-                    PartFamilies parting = PartFamilies::kForRoomToGrow);
+                    const Bindings& bound = {}, const RuleMap& rules = {});
 
 }  // namespace caravan

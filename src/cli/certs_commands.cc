@@ -22,7 +22,6 @@ struct CertsFlags {
   std::vector<std::string> etcd_addresses;
   bool etcd = false;
   bool authority = false;
-  bool signer = false;
   Life life;
 
   std::set<Principal> holders() const {
@@ -193,23 +192,9 @@ Result<Report> issue(const CertsFlags& flags) {
   return report;
 }
 
-Result<Report> make_signer(const CertsFlags& flags) {
-  if (!flags.holders().empty() || !flags.etcd_addresses.empty() || flags.life)
-    return invalid("give --signer by itself");
-  ASSIGN_OR_RETURN(const Issued issued, issue_signer(flags.directory));
-  return Report{
-      Json{{"certs", flags.directory},
-           {"files", Json::array({"signer.crt", "signer.key"})},
-           {"expires_unix_ms", issued.expires_unix_ms}},
-      fmt::format("Made signer.crt and signer.key in {}. Put them beside each member's etcd.crt.\n"
-                  "Members then admit hosts that have tokens, and renew hosts' certificates.\n",
-                  flags.directory)};
-}
-
 // `files` names those of all, and the other fields describe the first.
 Result<Report> issue_all(const CertsFlags& flags, const Program&) {
   if (flags.directory.empty()) return invalid("name the folder that `caravan certs init` made");
-  if (flags.signer) return make_signer(flags);
   if (flags.holders().size() < 2 || !flags.etcd_addresses.empty()) return issue(flags);
   Report all;
   for (const Principal& holder : flags.holders()) {
@@ -307,13 +292,6 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
         describe(client->security()->holder()));
   }
   client = after_catching_up(std::move(client), directory);
-  // A host that has joined must be revocable even if etcd is down, or has forgotten how it came.
-  if (read_certificate(IdentityFiles::of_signer(directory).certificate).ok()) {
-    for (const std::string& host : hosts_among(holders)) {
-      if (!client.ok() || !absl::IsNotFound(client->registry().host(host).status()))
-        RETURN_IF_ERROR(note_joined_host(directory, host));
-    }
-  }
   RETURN_IF_ERROR(revoke_certificates(directory, holders));
 
   const std::string list = revocations_file(directory);
@@ -387,10 +365,6 @@ void add_certs_commands(Program& program) {
   issuing.add_option("--etcd-address", issued.etcd_addresses, "etcd, reached at these addresses")
       ->delimiter(',')
       ->allow_extra_args(false);
-  // This spares each host the copying of a key, and its yearly renewal. It is off because whoever
-  // then controls a member can pass for any host. Turn it on unless the members are less trusted
-  // than the hosts. See journal/joining.md.
-  issuing.add_flag("--signer", issued.signer, "The members' key for admitting and renewing hosts");
   add_parsed(issuing, "--valid-for", "TIME", issued.life, parse_life,
              "Default: 90d for a person, and 365d for a host or etcd");
 

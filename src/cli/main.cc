@@ -9,7 +9,6 @@
 
 #include "base/exit.h"
 #include "cli/command.h"
-#include "cli/joining.h"
 #include "hypervisor/process/sweeper.h"
 
 namespace {
@@ -32,8 +31,6 @@ int run(int argc, char** argv) {
   caravan::Program program;
   add_cluster_commands(program);
   add_certs_commands(program);
-  add_token_commands(program);
-  add_join_command(program);
   add_etcd_commands(program);
   add_agent_command(program);
   add_host_commands(program);

@@ -19,10 +19,8 @@
 #include "member/client.h"
 #include "member/folder.h"
 #include "member/health.h"
-#include "member/joining_service.h"
 #include "member/notes.h"
 #include "member/peer_port.h"
-#include "member/renewer.h"
 #include "member/service.h"
 #include "member/upkeep.h"
 #include "registry/etcd_socket.h"
@@ -48,8 +46,7 @@ class Process {
         endings_(std::move(endings)),
         etcd_(folder_.socket(), EtcdSocket::administrators_token(key)),
         store_(std::make_shared<EtcdSocket>(folder_.socket())),
-        notes_(folder_.path(), *store_, options.security),
-        renewer_(*store_, options.security, options.certs) {}
+        notes_(folder_.path(), *store_, options.security) {}
 
   // CANCELLED if it was asked to end.
   Status run();
@@ -77,7 +74,6 @@ class Process {
   LocalEtcd etcd_;
   const std::shared_ptr<EtcdSocket> store_;
   Notes notes_;
-  Renewer renewer_;
 
   Mutex mutex_;
   View::State state_ GUARDED_BY(mutex_) = View::STARTING;
@@ -90,13 +86,7 @@ Status Process::run() {
       {.ready = [&] { return check_ready(); },
        .unlock_etcd = [&] { return store_->unlock(folder_.run() / Folder::kKeyName); },
        .open = [&] { return open_registry(); },
-       .note_host = [&](const std::string& host) { notes_.note_host(host); },
-       .note_certificate =
-           [&](const Certificate& shown, const grpc::ServerContext& call) {
-             if (Renewer::is_ripe(shown))
-               renewer_.note(shown, peer_certificate(call.auth_context().get()));
-           }});
-  server.add(make_joining_service(server, options_.certs));
+       .note_host = [&](const std::string& host) { notes_.note_host(host); }});
   server.add(make_service(server, etcd_, [&] { return describe(); }));
   RETURN_IF_ERROR(server.listen(options_.listen));
   HttpServer http({});
@@ -253,7 +243,6 @@ void Process::tend(Notifier& over) {
   while (over.wait(kUpkeepPause)) {
     Status outcome = upkeep.step();
     outcome.Update(notes_.tend());
-    outcome.Update(renewer_.renew_some());
     if (!outcome.ok() && std::exchange(last, outcome) != outcome)
       spdlog::warn("upkeep: {}", message_of(outcome));
   }

@@ -17,7 +17,7 @@ class HostsService final : public calls::Hosts::Service {
   explicit HostsService(RegistryServer& server) : server_(server) {}
   ~HostsService() override { ending_.close(); }
 
-  grpc::Status Call(grpc::ServerContext* context, const calls::Request* request,
+  grpc::Status Call(grpc::ServerContext*, const calls::Request* request,
                     calls::Answer* answer) override {
     return to_grpc([&]() -> Status {
       ASSIGN_OR_RETURN(const Caller caller, server_.admit_without_etcd());
@@ -34,8 +34,6 @@ class HostsService final : public calls::Hosts::Service {
       // A revocation ends every answer from memory, so those need no look for one.
       ASSIGN_OR_RETURN(*answer,
                        request->has_sync() ? presence_.hear(host, *request, afresh) : afresh(""));
-      if (caller && request->has_sync())
-        server_.hooks().note_certificate(*ApiServer::callers_certificate(), *context);
       if (request->has_register_host() && answer->number() != 0) server_.hooks().note_host(host);
       return ok();
     }());

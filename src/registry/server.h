@@ -34,9 +34,6 @@ struct MemberHooks {
   // Before each call that is admitted, once the data is known to be of this release.
   std::function<Status()> open = ok;
   std::function<void(const std::string& host)> note_host = [](auto&) {};  // It has registered.
-  // A host has shown it with a call. This must not wait.
-  std::function<void(const Certificate&, const grpc::ServerContext&)> note_certificate =
-      [](auto&, auto&) {};
 };
 
 // Thread-safe once it listens. etcd_members.cc says which failures of a method send its caller on

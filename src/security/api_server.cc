@@ -154,9 +154,7 @@ class ApiServer::Call final : public hooks::Interceptor {
     const Result<Gate::Shown> shown = gate_.admit(context_, method_);
     verdict_ = shown.status();
     shown_ = shown.value_or(nullptr);
-    // A token's holder shares the viewers' limits.
-    counted_ =
-        shown_ && (shown_->holder.role == Role::kViewer || shown_->holder.role == Role::kToken);
+    counted_ = shown_ && shown_->holder.role == Role::kViewer;
     trusted_ = shown.ok() && !counted_;
     if (counted_ && gate_.viewers_calls++ >= kMostViewersCalls) {
       verdict_ = error(Code::kResourceExhausted,

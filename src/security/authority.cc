@@ -1,6 +1,5 @@
 #include "security/authority.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -32,7 +31,6 @@ std::string stem_of(const Principal& holder) {
 IdentityFiles files_of(const fs::path& directory, const Principal& holder) {
   if (holder.role == Role::kHost) return IdentityFiles::of_host(directory, holder.name);
   if (holder.role == Role::kEtcd) return IdentityFiles::of_etcd(directory);
-  if (holder.role == Role::kAuthority) return IdentityFiles::of_signer(directory);
   const bool first = holder == Principal{Role::kOperator, kFirstOperator};
   return IdentityFiles::of_operator(first ? directory : directory / stem_of(holder));
 }
@@ -74,7 +72,7 @@ Result<Revocations> read_revocations(const fs::path& directory) {
 }
 
 // Of every certificate that the folder knows of. It goes by the names in the ledger, whose files
-// are empty for hosts that have joined, as all were in earlier releases.
+// were empty in earlier releases.
 Result<std::map<Principal, std::set<std::string>>> serials_in(const fs::path& directory) {
   ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
   std::map<Principal, std::set<std::string>> serials;
@@ -140,12 +138,6 @@ Status enter_in_ledger(const fs::path& directory, const Issued& issued) {
   const fs::path ledger = ledger_of(directory, issued.holder);
   RETURN_IF_ERROR(make_folder(ledger));
   return replace_file(ledger / issued.serial, issued.pem, 0644);
-}
-
-// With no certificate there, the folder never renews it.
-Status enter_serial(const fs::path& directory, const Principal& holder, const std::string& serial) {
-  RETURN_IF_ERROR(make_folder(ledger_of(directory, holder)));
-  return open_file(ledger_of(directory, holder) / serial, O_WRONLY | O_CREAT, 0644).status();
 }
 
 // The ledger comes first, so that there is never a certificate that cannot be revoked.
@@ -253,41 +245,6 @@ Result<Issued> issue_etcd_certificate(const fs::path& directory,
     names.push_back((Endpoint::parse_ip(host).ok() ? "IP:" : "DNS:") + host);
   }
   return issue(directory, {Role::kEtcd, "etcd"}, fmt::to_string(fmt::join(names, ",")), life);
-}
-
-Result<Issued> issue_signer(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
-  ASSIGN_OR_RETURN(const Certificate own, Certificate::parse(to_pem(*authority.certificate)));
-  return issue(directory, own.holder, "", {});
-}
-
-Result<Credentials> issue_token(const fs::path& directory, const std::string& id, Duration life) {
-  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
-  const Identity made = make_identity({{Role::kToken, id}, "", life}, &authority);
-  return Credentials{to_pem(*authority.certificate), to_pem(*made.certificate), to_pem(*made.key)};
-}
-
-Status note_joined_hosts(const fs::path& directory, std::span<const std::string> pems) {
-  ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
-                   read_certificate(IdentityFiles::of_authority(directory).certificate));
-  for (const std::string& pem : pems) {
-    const Result<Certificate> says = Certificate::parse(pem);
-    if (says.ok() && !is_there(ledger_of(directory, says->holder) / says->serial) &&
-        signed_by(authority.get(), parse_certificate(pem).get(), parse_signer(pem).get()) &&
-        check_name("host", says->holder.name).ok())
-      RETURN_IF_ERROR(enter_serial(directory, says->holder, says->serial));
-  }
-  return ok();
-}
-
-// Any serial number of the generation will do, since a revocation covers the whole lineage.
-Status note_joined_host(const fs::path& directory, const std::string& host) {
-  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory));
-  const Principal holder{Role::kHost, host};
-  if (is_there(ledger_of(directory, holder))) return ok();
-  const std::string serial =
-      fmt::format("{:x}{:016x}", revoked.generation_for(holder), fresh_seed());
-  return enter_serial(directory, holder, to_hex(*from_hex(serial)));
 }
 
 Result<Issued> renew_certificate(const fs::path& directory, const Issued& old, Life life) {

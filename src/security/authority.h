@@ -9,7 +9,6 @@
 //   ROLE-NAME/                     for an operator, drainer or viewer: ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
 //   etcd.crt  etcd.key             for the members
-//   signer.crt  signer.key         for the members too, if they are to sign; see signer.h
 //   issued/ROLE-NAME/SERIAL        the ledger: every certificate, since any may still be in use
 //
 // Each holder needs only ca.crt and its own pair. Only issuing, renewing and revoking need ca.key.
@@ -51,16 +50,6 @@ Result<Issued> issue_certificate(const std::filesystem::path& directory, const P
                                  Life life = {});
 Result<Issued> issue_etcd_certificate(const std::filesystem::path& directory,
                                       std::span<const std::string> addresses, Life life = {});
-
-Result<Issued> issue_signer(const std::filesystem::path& directory);
-// The identity in a token for joining. The folder keeps nothing of it.
-Result<Credentials> issue_token(const std::filesystem::path& directory, const std::string& id,
-                                Duration life);
-
-// These enter hosts that members have signed for in the ledger, so that they can be revoked. The
-// first passes over text that is no such certificate. The second is for when etcd cannot give one.
-Status note_joined_hosts(const std::filesystem::path& directory, std::span<const std::string> pems);
-Status note_joined_host(const std::filesystem::path& directory, const std::string& host);
 
 // The same key, for another term. A life that was shorter than usual stays so. Nothing secret is
 // made, so the result can travel by any way.

@@ -16,7 +16,7 @@ namespace caravan {
 
 // Who a certificate says that its holder is.
 struct Principal {
-  enum class Role { kAuthority, kEtcd, kOperator, kDrainer, kViewer, kHost, kToken };
+  enum class Role { kAuthority, kEtcd, kOperator, kDrainer, kViewer, kHost };
   Role role;
   std::string name;
 

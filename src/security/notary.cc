@@ -3,12 +3,11 @@
 #include <openssl/err.h>
 
 #include "base/check.h"
-#include "security/der.h"
 
 namespace caravan {
 namespace {
 
-// A signature is its length in two bytes, its bytes, and the signer's certificates in DER.
+// A signature is its length in two bytes, its bytes, and the signer's certificate in DER.
 constexpr size_t kLengthBytes = 2;
 // The same keys sign TLS handshakes, none of which begins so.
 constexpr std::string_view kPreamble = "Caravan's signed order\n";
@@ -19,6 +18,13 @@ Context new_context() { return {EVP_MD_CTX_new(), EVP_MD_CTX_free}; }
 
 const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::string to_der(const X509& certificate) {
+  std::string der(static_cast<size_t>(i2d_X509(&certificate, nullptr)), '\0');
+  auto* end = reinterpret_cast<unsigned char*>(der.data());
+  CHECK(i2d_X509(&certificate, &end) > 0);
+  return der;
 }
 
 Status forged() { return error(Code::kPermissionDenied, "it bears no signature of the fleet's"); }
@@ -51,9 +57,7 @@ std::string Notary::sign(std::string_view text) {
   if (!key_) {
     const std::shared_ptr<const Credentials> own = keyring_.credentials();
     key_ = parse_key(own->key);
-    certificate_der_ = to_der(*parse_certificate(own->certificate), i2d_X509);
-    if (const OpenSsl<X509> issuer = parse_signer(own->certificate))
-      certificate_der_ += to_der(*issuer, i2d_X509);
+    certificate_der_ = to_der(*parse_certificate(own->certificate));
   }
   const std::string bytes = signature_of(std::string(kPreamble).append(text), *key_);
   const size_t size = bytes.size();
@@ -94,11 +98,9 @@ Result<Certificate> Notary::any_signer_of(std::string_view text, std::string_vie
 Result<Notary::Signer> Notary::examine(std::string_view certificate_der) const {
   const unsigned char* start = bytes_of(certificate_der);
   OpenSsl<X509> certificate(d2i_X509(nullptr, &start, std::ssize(certificate_der)));
-  const OpenSsl<X509> issuer(
-      d2i_X509(nullptr, &start, bytes_of(certificate_der) + certificate_der.size() - start));
   ERR_clear_error();
   const OpenSsl<X509> authority = parse_certificate(keyring_.credentials()->authority);
-  if (!certificate || !signed_by(authority.get(), certificate.get(), issuer.get())) return forged();
+  if (!certificate || !signed_by(authority.get(), certificate.get())) return forged();
   const Result<Certificate> says = Certificate::parse(to_pem(*certificate));
   if (!says.ok()) return forged();
   return Signer{*says, std::move(certificate)};

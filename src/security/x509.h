@@ -37,12 +37,10 @@ using OpenSsl = std::unique_ptr<T, OpenSslFree>;
 
 // Null unless `pem` holds one. A key behind a passphrase counts as none.
 OpenSsl<X509> parse_certificate(std::string_view pem);
-// The second certificate, which a host's has after it if a member has signed it; see signer.h.
-OpenSsl<X509> parse_signer(std::string_view pem);
 OpenSsl<EVP_PKEY> parse_key(std::string_view pem);
 OpenSsl<X509_CRL> parse_revocation_list(std::string_view pem);
 
-std::string to_pem(const X509& certificate, const X509* signer = nullptr);
+std::string to_pem(const X509& certificate);
 std::string to_pem(const EVP_PKEY& key);
 std::string to_pem(const X509_CRL& list);
 
@@ -51,7 +49,7 @@ std::string to_hex(const ASN1_INTEGER& number);
 OpenSsl<ASN1_INTEGER> from_hex(const std::string& text);
 
 // Whatever their dates.
-bool signed_by(X509* authority, X509* certificate, X509* signer = nullptr);
+bool signed_by(X509* authority, X509* certificate);
 bool is_key_of(const EVP_PKEY& key, const X509& certificate);
 
 // Where an identity is kept in a folder of certificates.
@@ -60,7 +58,6 @@ struct IdentityFiles {
   static IdentityFiles of_operator(const std::filesystem::path& directory);
   static IdentityFiles of_host(const std::filesystem::path& directory, std::string_view host);
   static IdentityFiles of_etcd(const std::filesystem::path& directory);
-  static IdentityFiles of_signer(const std::filesystem::path& directory);
 
   std::filesystem::path certificate;
   std::filesystem::path key;
@@ -71,7 +68,6 @@ std::filesystem::path revocations_file(const std::filesystem::path& directory);
 struct Identity {
   OpenSsl<X509> certificate;
   OpenSsl<EVP_PKEY> key;
-  OpenSsl<X509> signer;  // Null if the authority itself has signed it.
 };
 
 // These fail unless the certificate is one that Certificate::parse takes, and the key is its own.
@@ -85,10 +81,7 @@ struct Profile {
   uint32_t generation = 0;
 };
 
-OpenSsl<EVP_PKEY> make_key();  // P-256.
-// An authority that has an issuer is a signer, which can vouch only for hosts.
-OpenSsl<X509> certify(const Profile& profile, EVP_PKEY& key, const Identity* issuer);
-// A fresh key and its certificate. With no issuer, it is an authority that signs itself.
+// A fresh P-256 key and its certificate. With no issuer, it is an authority that signs itself.
 Identity make_identity(const Profile& profile, const Identity* issuer);
 // Gives a certificate a new serial number, and a life that begins now.
 void sign_for(Duration life, uint32_t generation, X509& certificate, EVP_PKEY& issuers_key);

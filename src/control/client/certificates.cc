@@ -6,7 +6,7 @@
 #include "base/file.h"
 #include "control/client/parallel.h"
 #include "registry/access.h"
-#include "registry/joining_keys.h"
+#include "registry/keys.h"
 
 namespace caravan {
 namespace {
@@ -16,13 +16,6 @@ Status end_sign_of_life(const Client& client, const std::string& host) {
   const Result<HostEntry> entry = client.registry().host(host);
   if (!entry.ok()) return absl::IsUnavailable(entry.status()) ? entry.status() : ok();
   return entry->alive ? client.registry().sign_off({host, entry->record.incarnation()}) : ok();
-}
-
-Status fetch_joined_hosts(const Client& client, const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::under(keys::joined())}));
-  std::vector<std::string> pems;
-  for (const auto& [key, entry] : found.entries) pems.push_back(entry.value);
-  return note_joined_hosts(directory, pems);
 }
 
 enum class Answer { kHasIt, kNotYet, kKeepsLongerLived };
@@ -69,8 +62,7 @@ Result<Delivery> await(const Client& client, std::set<std::string> expected,
 Status fetch_revocations(const Client& client, const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const Snapshot found,
                    client.store().read({KeyRange::only(keys::revocations())}));
-  RETURN_IF_ERROR(merge_revocations(directory, found.value_of(keys::revocations())).status());
-  return fetch_joined_hosts(client, directory);
+  return merge_revocations(directory, found.value_of(keys::revocations())).status();
 }
 
 Result<Revocations> publish_revocations(const Client& client,
@@ -87,7 +79,6 @@ Result<Revocations> publish_revocations(const Client& client,
   }));
   if (merged.empty()) return merged;
 
-  RETURN_IF_ERROR(fetch_joined_hosts(client, directory));
   ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
   for (const auto& [holder, is_revoked] : holders) {
     if (is_revoked && !holder.is_person()) RETURN_IF_ERROR(end_sign_of_life(client, holder.name));

@@ -22,8 +22,7 @@ struct Delivery {
   std::vector<std::string> longer_lived;  // They keep a certificate that outlasts their renewal.
 };
 
-// Adds to the list in `directory` what the one in etcd has, and to its ledger the hosts that have
-// joined with tokens.
+// Adds to the list in `directory` what the one in etcd has.
 Status fetch_revocations(const Client& client, const std::filesystem::path& directory);
 // Makes the list in etcd and the one in `directory` the same, each with all that either had. From
 // then on every member refuses whom it names.

@@ -163,8 +163,7 @@ Result<Issued> issue_one(const CertsFlags& flags) {
   const std::set<Principal> holders = flags.holders();
   if (holders.size() + (flags.etcd_addresses.empty() ? 0 : 1) != 1) {
     return invalid(
-        "say whom it is for, with one of --host NAME, --operator NAME, --drainer NAME, --viewer "
-        "NAME and "
+        "say whom it is for, with one of --host NAME, --operator NAME, --viewer NAME and "
         "--etcd-address ADDRESS");
   }
   if (holders.empty())
@@ -282,7 +281,7 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
   const std::set<Principal> holders = flags.holders();
   if (holders.empty())
-    return invalid("say whose, with --host NAME, --operator NAME, --drainer NAME or --viewer NAME");
+    return invalid("say whose, with --host NAME, --operator NAME or --viewer NAME");
   const Result<Settings> settings = settings_for(directory, program);
   Result<Client> client =
       settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
@@ -320,7 +319,6 @@ void add_holders(CLI::App& command, CertsFlags& flags) {
   for (const auto& [role, help] :
        {std::pair{Role::kHost, "This host's agent"},
         {Role::kOperator, "This operator, by the name that logs and events show"},
-        {Role::kDrainer, "This drainer: automation that can only look, cordon and drain"},
         {Role::kViewer, "This viewer, who can look at the fleet and change nothing"}}) {
     const std::string kind(name_of(role));
     add_name(command, "--" + kind, kind, flags.names[role], help)->allow_extra_args(false);
@@ -357,7 +355,6 @@ void add_certs_commands(Program& program) {
                                   "caravan certs issue ./certs --host h1 h2\n"
                                   "caravan certs issue ./certs --operator ada --valid-for 30d\n"
                                   "caravan certs issue ./certs --viewer noc\n"
-                                  "caravan certs issue ./certs --drainer patcher\n"
                                   "caravan certs issue ./certs --etcd-address 192.0.2.1,192.0.2.2");
   CertsFlags& issued = flags_of(issuing, issue_all);
   issuing.get_option("dir")->description(kFolder)->required();

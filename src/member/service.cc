@@ -16,7 +16,7 @@ class Service final : public Member::Service {
       : server_(server), etcd_(etcd), describe_(std::move(describe)) {}
 
   grpc::Status Describe(Context*, const Nothing*, View* view) override {
-    return serve({Role::kEtcd, Role::kOperator, Role::kDrainer, Role::kViewer}, [&] {
+    return serve({Role::kEtcd, Role::kOperator, Role::kViewer}, [&] {
       *view = describe_();
       const Caller caller = server_.admit_without_etcd().value_or(Caller());
       if (view->state() != View::WORKING || (caller && caller->role == Role::kEtcd)) return ok();

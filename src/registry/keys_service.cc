@@ -5,7 +5,6 @@
 #include "base/ids.h"
 #include "base/notifier.h"
 #include "proto/store.grpc.pb.h"
-#include "registry/drainers.h"
 #include "registry/format.h"
 #include "registry/keys.h"
 #include "registry/old_signatures.h"
@@ -50,18 +49,9 @@ Result<Store::Reply> view(Store& store, const Principal& viewer, const Transacti
   return reply;
 }
 
-bool has_role(const Caller& caller, Role role) { return caller && caller->role == role; }
-
 Result<Store::Reply> transact_as(Store& store, const Caller& caller,
                                  const Transaction& transaction) {
-  if (has_role(caller, Role::kDrainer)) {
-    std::vector<Read> reads;
-    if (!gather_reads({transaction.conditions, {}, transaction.parts, transaction.reads}, reads))
-      return needs_an_operator(*caller);
-    ASSIGN_OR_RETURN(const Transaction confined, confine_to_drainer(store, *caller, transaction));
-    return store.transact(confined);
-  }
-  if (has_role(caller, Role::kViewer)) return view(store, *caller, transaction);
+  if (caller && caller->role == Role::kViewer) return view(store, *caller, transaction);
   RETURN_IF_ERROR(check_operator(caller));
   return store.transact(transaction);
 }
@@ -94,32 +84,24 @@ class KeysService final : public store::Keys::Service {
   }
 
   grpc::Status GrantLease(Context*, const store::Lease* request, store::Lease* reply) override {
-    return on_lease([&](const Caller& caller) -> Status {
+    return for_operator([&]() -> Status {
       const std::chrono::seconds ttl(request->ttl_s());
-      ASSIGN_OR_RETURN(const LeaseId lease, has_role(caller, Role::kDrainer)
-                                                ? grant_drainers_lease(store_, *caller, ttl)
-                                                : store_.grant_lease(ttl));
+      ASSIGN_OR_RETURN(const LeaseId lease, store_.grant_lease(ttl));
       reply->set_id(raw(lease));
       return ok();
     });
   }
 
   grpc::Status RenewLease(Context*, const store::Lease* request, store::Lease* reply) override {
-    return on_lease([&](const Caller& caller) -> Status {
-      const LeaseId lease{request->id()};
-      ASSIGN_OR_RETURN(const bool known, exists_for(caller, lease));
-      ASSIGN_OR_RETURN(const bool lasts, known ? store_.renew_lease(lease) : false);
+    return for_operator([&]() -> Status {
+      ASSIGN_OR_RETURN(const bool lasts, store_.renew_lease(LeaseId{request->id()}));
       reply->set_ended(!lasts);
       return ok();
     });
   }
 
   grpc::Status RevokeLease(Context*, const store::Lease* request, store::Lease*) override {
-    return on_lease([&](const Caller& caller) -> Status {
-      const LeaseId lease{request->id()};
-      ASSIGN_OR_RETURN(const bool known, exists_for(caller, lease));
-      return known ? store_.revoke_lease(lease) : ok();
-    });
+    return for_operator([&] { return store_.revoke_lease(LeaseId{request->id()}); });
   }
 
   grpc::Status Upgrade(Context*, const store::UpgradeRequest*,
@@ -128,16 +110,11 @@ class KeysService final : public store::Keys::Service {
   }
 
  private:
-  // To a drainer, another's lease is as one that has ended.
-  Result<bool> exists_for(const Caller& caller, LeaseId lease) {
-    return has_role(caller, Role::kDrainer) ? is_drainers_lease(store_, *caller, lease) : true;
-  }
-
-  grpc::Status on_lease(const std::function<Status(const Caller&)>& act) {
+  grpc::Status for_operator(const std::function<Status()>& act) {
     return to_grpc([&]() -> Status {
       ASSIGN_OR_RETURN(const Caller caller, server_.admit());
-      if (!has_role(caller, Role::kDrainer)) RETURN_IF_ERROR(check_operator(caller));
-      return act(caller);
+      RETURN_IF_ERROR(check_operator(caller));
+      return act();
     }());
   }
 

@@ -200,10 +200,12 @@ class ApiServer::Calls final : public hooks::ServerInterceptorFactoryInterface {
 };
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Security& security,
-                                                    grpc::Service& service, Grants grants) {
-  auto allows = [grants = std::move(grants)](const Principal& who, const std::string& method) {
+                                                    grpc::Service& service,
+                                                    std::set<std::string> for_viewers) {
+  auto allows = [for_viewers = std::move(for_viewers)](const Principal& who,
+                                                       const std::string& method) {
     return who.role == Role::kOperator ||
-           (grants.contains(who.role) && grants.at(who.role).contains(method));
+           (who.role == Role::kViewer && for_viewers.contains(method));
   };
   return start(address,
                std::make_shared<Gate>(security, std::move(allows), ApiConnections::kMostOfAKind,

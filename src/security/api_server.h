@@ -7,7 +7,6 @@
 #include <grpcpp/server_builder.h>
 #include <grpcpp/server_context.h>
 
-#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -26,14 +25,12 @@ class ApiServer {
   static constexpr size_t kMostViewersCalls = 128;              // Each has a thread.
   static constexpr size_t kMostViewersRequestBytes = 1 * kMiB;  // Once it is decoded.
 
-  // The calls that each role may make, such as "/caravan.api.Agent/GetHost".
-  using Grants = std::map<Principal::Role, std::set<std::string>>;
-
-  // Operators may make every call, and others only those of `grants`. Each connection gets the
-  // latest credentials, and each call is checked against the latest revocations. The service must
-  // outlive the server.
+  // Operators may make every call, and viewers those of `for_viewers`, such as
+  // "/caravan.api.Agent/GetHost". Each connection gets the latest credentials, and each call is
+  // checked against the latest revocations. The service must outlive the server.
   static Result<std::unique_ptr<ApiServer>> start(Endpoint address, const Security& security,
-                                                  grpc::Service& service, Grants grants = {});
+                                                  grpc::Service& service,
+                                                  std::set<std::string> for_viewers = {});
   // Likewise, but it admits every role, and leaves the rest to the methods. `most_unknown` limits
   // the connections that have yet to make a call, and `patience` how long they may take.
   static Result<std::unique_ptr<ApiServer>> start_for_all(

@@ -6,7 +6,7 @@
 //   ca.crl                         the list of what it has revoked
 //   published.crl                  an earlier list, while etcd has yet to be told of the latest
 //   operator.crt  operator.key     for the command line
-//   ROLE-NAME/                     for an operator, drainer or viewer: ca.crt and a pair like that
+//   operator-NAME/  viewer-NAME/   a folder for one person, with ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
 //   etcd.crt  etcd.key             for the members
 //   issued/ROLE-NAME/SERIAL        the ledger: every certificate, since any may still be in use

@@ -2,7 +2,6 @@
 
 // What a certificate says: whose it is, and for how long.
 
-#include <array>
 #include <cstdint>
 #include <set>
 #include <string>
@@ -16,20 +15,13 @@ namespace caravan {
 
 // Who a certificate says that its holder is.
 struct Principal {
-  enum class Role { kAuthority, kEtcd, kOperator, kDrainer, kViewer, kHost };
+  enum class Role { kAuthority, kEtcd, kOperator, kViewer, kHost };
   Role role;
   std::string name;
 
-  // Or a program that acts as one, with the command line or the API.
-  bool is_person() const {
-    return role == Role::kOperator || role == Role::kDrainer || role == Role::kViewer;
-  }
+  bool is_person() const { return role == Role::kOperator || role == Role::kViewer; }
   auto operator<=>(const Principal&) const = default;
 };
-
-// Those whose certificates are issued and revoked by name.
-inline constexpr std::array kNamedRoles = {Principal::Role::kOperator, Principal::Role::kDrainer,
-                                           Principal::Role::kViewer, Principal::Role::kHost};
 
 std::string_view name_of(Principal::Role role);    // "host"
 std::string describe(const Principal& principal);  // "host 'a'"

@@ -24,7 +24,7 @@ class TestAgent final : public api::Agent::Service {
  public:
   explicit TestAgent(Security security) : security_(std::move(security)) {
     server_ = must(ApiServer::start(must(Endpoint::parse("127.0.0.1:0")), security_, *this,
-                                    {{Principal::Role::kViewer, {"/caravan.api.Agent/GetHost"}}}));
+                                    {"/caravan.api.Agent/GetHost"}));
     address_ = server_->address().to_string();
   }
 

@@ -5,7 +5,6 @@
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
-#include "agent/daemon/roles.h"
 #include "agent/host/vm_factory.h"
 #include "boundary/heap_guest.h"
 #include "security/api_server.h"
@@ -124,7 +123,7 @@ void Agent::serve(const Fd& api_listener, const Fd& data_listener,
   Service service(options_, events, notices, uptime, memo);
   service.open(host_, templates_, exchange_, migrations_, census);
   const auto server =
-      ApiServer::start(options_.listen, options_.security, service, calls_by_role());
+      ApiServer::start(options_.listen, options_.security, service, Service::calls_for_viewers());
   expect(server.status());
 
   note_endings_in(&events);

@@ -5,8 +5,6 @@
 
 #include <thread>
 
-#include "agent/daemon/roles.h"
-
 namespace caravan {
 namespace {
 
@@ -36,8 +34,8 @@ Status Ports::listen() {
 
 Status Ports::listen_for_api() {
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  ASSIGN_OR_RETURN(api_,
-                   ApiServer::start(options_.listen, options_.security, service_, calls_by_role()));
+  ASSIGN_OR_RETURN(api_, ApiServer::start(options_.listen, options_.security, service_,
+                                          Service::calls_for_viewers()));
   return ok();
 }
 

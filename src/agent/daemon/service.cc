@@ -5,7 +5,6 @@
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
-#include "agent/daemon/roles.h"
 #include "agent/host/dump.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/reconciler.h"
@@ -97,6 +96,15 @@ Status after_dry_runs(Host& host, const Migrations& migrations,
 }
 
 }  // namespace
+
+std::set<std::string> Service::calls_for_viewers() {
+  std::set<std::string> calls = {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"};
+  for (const char* const name :
+       {"GetHost", "GetCensus", "CheckHost", "ListVms", "GetPageMap", "Survey", "WatchMigration"}) {
+    calls.insert(fmt::format("/{}/{}", api::Agent::service_full_name(), name));
+  }
+  return calls;
+}
 
 void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
                    Migrations& migrations, Cached<api::Census>& census) {
@@ -377,7 +385,6 @@ grpc::Status Service::Survey(Context* context, const api::Names* request, api::C
 grpc::Status Service::StartMigration(Context* context, const api::StartMigrationRequest* request,
                                      api::Migration* reply) {
   const grpc::Status outcome = serve(context, [&] {
-    RETURN_IF_ERROR(check_may_start(host_->registry, host_->name(), *request));
     const auto start = [&]() -> Status {
       ASSIGN_OR_RETURN(*reply, migrations_->start(*request, caller(context)));
       return ok();

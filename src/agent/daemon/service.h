@@ -30,6 +30,9 @@ class Service final : public api::Agent::Service {
         uptime_(uptime),
         memo_(memo) {}
 
+  // Those that change nothing, and show nothing of a VM's memory.
+  static std::set<std::string> calls_for_viewers();
+
   // The port is bound early, to learn its number. Calls wait until the agent has caught up.
   void open(Host& host, Templates& templates, TemplateExchange& exchange, Migrations& migrations,
             Cached<api::Census>& census);

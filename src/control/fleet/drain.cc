@@ -170,10 +170,6 @@ Result<Migration> await_record(const Client& client, const Migration& started, C
 // All groups start before any is followed, so that none depends on the caller staying.
 Status start_groups(const Client& client, const DrainOrder& whole, const api::Placement& placement,
                     std::vector<Migration>& started) {
-  // An agent can tell that a drainer's groups are a drain only by the cordon.
-  if (client.security() && client.security()->holder().role == Principal::Role::kDrainer &&
-      !whole.options.dry_run())
-    RETURN_IF_ERROR(take_cordon(client, whole.source));
   for (const api::Placement::Group& group : placement.split()) {
     api::StartMigrationRequest request;
     request.set_destination(group.destination());

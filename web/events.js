@@ -33,10 +33,6 @@ const hostsOf = ({ hosts }) =>
     ? count(hosts.length, "host")
     : hosts.map((name, i) => [i > 0 && ", ", hostLink(name)]);
 
-// A save has no record, and so no page.
-const migrationLink = (id) =>
-  id.startsWith("save-") ? h("code", id) : h("a", { href: migrationHref(id) }, h("code", id));
-
 const eventTable = (events) =>
   table(
     ["Time", "Who", "Action", "Hosts", "What", "Migration"],
@@ -46,6 +42,7 @@ const eventTable = (events) =>
       h(event.error ? "span.pill.failed" : "span.pill.deed", event.action),
       hostsOf(event),
       [h("p.reason", event.what), h("p.reason.quiet", event.error)],
-      event.migration && migrationLink(event.migration),
+      event.migration &&
+        h("a", { href: migrationHref(event.migration) }, h("code", event.migration)),
     ]),
   );

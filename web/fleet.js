@@ -1,41 +1,38 @@
 // The whole fleet: what is moving, and every host.
 
-import { countdown, hasDeadline } from "./deadline.js";
 import { h } from "./dom.js";
 import { found, searchBox } from "./filter.js";
 import { byName, bytes, count, duration, frames, labelsOf } from "./format.js";
 import { number, percent, sum } from "./format.js";
 import { migrationTable } from "./history.js";
-import { isRunning, progressBar, shownState } from "./migration.js";
+import { isRunning, progressBar, record, shownState } from "./migration.js";
 import { bar, card, heading, hostHref, legend, memoryUses, migrationHref } from "./parts.js";
 import { pill, stats } from "./parts.js";
-import { openRolls, pastRolls } from "./roll.js";
+import { rollCard } from "./roll.js";
 
 const MOST_CARDS = 24; // More hosts than this become small tiles.
 const MOST_LARGE_TILES = 300;
-const MOST_SITES = 180; // Of more than this, those that most need a look are shown.
 
-export const load = (get) => get("overview");
+export async function load(get) {
+  const overview = await get("overview");
+  overview.migrations.filter(isRunning).forEach(record);
+  return overview;
+}
 
 export function draw({ hosts, migrations, rolls, only_host }) {
-  const open = migrations.filter(isRunning);
-  open.sort((a, b) => b.in_doubt - a.in_doubt || hasDeadline(b) - hasDeadline(a));
-  const running = open.filter((status) => !status.prepares);
-  const copies = open.filter((status) => status.prepares);
+  const running = migrations.filter(isRunning).sort((a, b) => b.in_doubt - a.in_doubt);
   const ended = migrations.filter((status) => !isRunning(status)).slice(0, 5);
   const hint = [`This is ${only_host} alone. For every host, run `, h("code", "caravan web")];
   // An empty div holds each place, so that the search box is never replaced under its user.
   return [
     heading("Fleet", null, only_host && hint),
-    summary(hosts, running, copies),
+    summary(hosts, running),
     h("div", certificateNotice(hosts)),
-    h("div", movesCard("Under way", running)),
-    h("div", movesCard("Prepared copies", copies)),
-    h("div.rolls", openRolls(rolls)),
+    h("div", running.length > 0 && card("Under way", null, h("div.moves", running.map(move)))),
+    h("div", rolls.map(rollCard)),
     hostsCard(hosts, running),
     ended.length > 0 &&
       card("Recent migrations", h("a", { href: "#/migrations" }, "All"), migrationTable(ended)),
-    pastRolls(rolls),
   ];
 }
 
@@ -48,12 +45,7 @@ const ailment = ({ vms_lost: lost, vms_waiting_for_memory: waiting }) =>
     .filter(Boolean)
     .join(" · ");
 
-const saves = ({ vms_saving: saving, vms_saved: saved }) =>
-  [saving > 0 && `saving ${count(saving, "VM")}`, saved > 0 && `${count(saved, "VM")} saved`]
-    .filter(Boolean)
-    .join(" · ");
-
-function summary(hosts, running, copies) {
+function summary(hosts, running) {
   const unready = hosts.filter((host) => host.state !== "ready");
   const others = Object.groupBy(unready, (host) => host.state);
   const troubles = Object.entries(others).map(([state, all]) => `${number(all.length)} ${state}`);
@@ -61,14 +53,11 @@ function summary(hosts, running, copies) {
   if (ailing > 0) troubles.push(`${ailing} with VMs in trouble`);
   const cap = sum(hosts, (host) => host.memory_cap_bytes);
   const moving = sum(running, (status) => status.vm_count);
-  const saved = sum(hosts, (host) => host.vms_saved);
-  const also = (amount, what) => (amount > 0 ? `, ${number(amount)} ${what}` : "");
-  const vms = `${number(moving)} on the move${also(saved, "saved")}`;
   return stats(
     ["Hosts", number(hosts.length), troubles.join(", ") || "all ready"],
-    ["VMs", number(sum(hosts, (host) => host.vms)), vms],
+    ["VMs", number(sum(hosts, (host) => host.vms)), `${number(moving)} on the move`],
     ["Memory in use", frames(sum(hosts, (host) => host.frames_used)), `of ${bytes(cap)}`],
-    ["Migrations", number(running.length), `under way${also(copies.length, "prepared")}`],
+    ["Migrations", number(running.length), "under way"],
   );
 }
 
@@ -78,26 +67,14 @@ function certificateNotice(hosts) {
   return first && h("p.notice.due", "Warning: ", first, others);
 }
 
-const timeLeft = ({ seconds_left: left, prepares }) =>
-  `${duration(left)} ${prepares ? "to drain" : "left"}`;
-
-const movesCard = (title, moves) =>
-  moves.length > 0 && card(title, null, h("div.moves", moves.map(move)));
-
-function deadline(status) {
-  const late = status.vms_late.length;
-  const text = `deadline ${countdown(status)}`;
-  return late > 0 ? h("span.pill.bad", `${text}, ${late} late`) : h("span.pill.due", text);
-}
-
 const move = (status) =>
   h(
     "a",
     { href: migrationHref(status.id) },
     h("b", `${status.source} → ${status.destination}`),
-    h("span.quiet", count(status.vm_count, "VM"), hasDeadline(status) && [" ", deadline(status)]),
+    h("span.quiet", count(status.vm_count, "VM")),
     progressBar(status),
-    h("span.quiet", status.seconds_left > 0 && timeLeft(status)),
+    h("span.quiet", status.seconds_left > 0 && `${duration(status.seconds_left)} left`),
     pill(shownState(status)),
   );
 
@@ -105,9 +82,8 @@ function hostsCard(hosts, running) {
   const busy = new Set(running.flatMap((status) => [status.source, status.destination]));
   const stateOf = (host) =>
     busy.has(host.name) && host.state !== "unreachable" ? "migrating" : host.state;
-  const about = (host) => [host.name, host.state, stateOf(host), ailment(host), saves(host)];
   const shown = hosts
-    .filter((host) => found(about(host), labelsOf(host)))
+    .filter((host) => found(host.name, host.state, stateOf(host), ailment(host), labelsOf(host)))
     .sort((a, b) => byName(a.name, b.name));
   return card(
     "Hosts",
@@ -153,36 +129,22 @@ const hostCard = (host, state) =>
     bar(memoryUses(host), host.memory_cap_bytes),
     h("p.quiet", state === "unreachable" ? "Its agent does not answer." : usage(host)),
     ailment(host) !== "" && h("p.notice.bad", ailment(host)),
-    saves(host) !== "" && h("p.notice.saved", saves(host)),
     h("p.quiet", labelsOf(host).join(" ")),
   );
-
-function worstOf(sites, stateOf) {
-  const order = ["unreachable", "cordoned", "migrating", "ready"];
-  const rankOf = (host) => (ailment(host) ? -1 : order.indexOf(stateOf(host)));
-  return sites
-    .map(([site, all]) => [site, all, Math.min(...all.map(rankOf))])
-    .sort((a, b) => a[2] - b[2])
-    .slice(0, MOST_SITES);
-}
 
 // Each is filled as far as its host's memory is.
 function tiles(hosts, stateOf) {
   const tile = (host) => {
     const free = Object.fromEntries(memoryUses(host)).free;
-    const title = `${host.name}: ${ailment(host) || saves(host) || stateOf(host)} · ${usage(host)}`;
+    const title = `${host.name}: ${ailment(host) || stateOf(host)} · ${usage(host)}`;
     const style = `--free:${percent(free, host.memory_cap_bytes)}`;
     const tone = ailment(host) ? "bad" : stateOf(host);
     return h(`a.tile.${tone}`, { href: hostHref(host.name), title, style });
   };
-  const sites = sitesOf(hosts);
-  const shown = sites.length > MOST_SITES ? worstOf(sites, stateOf) : sites;
-  const some = `${MOST_SITES} of ${count(sites.length, "site")}, with those in trouble first.`;
   return [
-    shown !== sites && h("p.quiet", some, " Search to see others."),
     h(
       hosts.length > MOST_LARGE_TILES ? "div.sites.many" : "div.sites",
-      shown.map(([site, all]) => h("div", h("h3", site), h("div.tiles", all.map(tile)))),
+      sitesOf(hosts).map(([site, all]) => h("div", h("h3", site), h("div.tiles", all.map(tile)))),
     ),
     legend(["ready", "migrating", "cordoned", "unreachable"].map((state) => [state, state])),
   ];

@@ -1,6 +1,5 @@
 // Migrations, the newest first, with why each ended as it did.
 
-import { hasDeadline } from "./deadline.js";
 import { h } from "./dom.js";
 import { narrow } from "./filter.js";
 import { bytes, duration, time } from "./format.js";
@@ -13,18 +12,8 @@ const STATES = ["under_way", "committed", "aborted", "refused"];
 
 const reasonOf = (status) => [status.reason, ...warnings(status)].filter(Boolean).join(" ");
 
-function kindOf(status) {
-  if (status.prepares) return "prepared copy";
-  if (!hasDeadline(status)) return "";
-  const late = status.vms_late.length > 0 ? `, ${status.vms_late.length} late` : "";
-  return `deadline of ${duration(status.deadline_seconds)}${late}`;
-}
-
 const about = (status) => ({
-  texts: [status.id, status.source, status.destination, status.started_by].concat(
-    kindOf(status),
-    reasonOf(status),
-  ),
+  texts: [status.id, status.source, status.destination, status.started_by, reasonOf(status)],
   state: isRunning(status) ? "under_way" : status.state,
   unixMs: status.started_unix_ms,
 });
@@ -47,7 +36,7 @@ export const migrationTable = (migrations) =>
     migrations.map((status) => [
       h("a", { href: migrationHref(status.id) }, h("code", status.id)),
       pill(status.state),
-      [route(status), h("p.quiet", kindOf(status))],
+      route(status),
       status.vm_count,
       status.wire_bytes === undefined ? "–" : bytes(status.wire_bytes),
       status.seconds > 0 ? duration(status.seconds) : "–",

@@ -2,7 +2,7 @@
 
 import { h } from "./dom.js";
 import { byName, bytes, count, frames, labelsOf, number, sum } from "./format.js";
-import { card, heading, hostLink, memory, migrationHref, pill, stats, table } from "./parts.js";
+import { card, heading, memory, migrationHref, pill, stats, table } from "./parts.js";
 import { sharingPicture } from "./sharing.js";
 
 export const load = (get, name) => get(`hosts/${name}`);
@@ -23,24 +23,12 @@ export function draw({ host, vms, census }) {
     warn(host.vms_in_doubt, `${count(host.vms_in_doubt, "VM")} in doubt until etcd answers.`),
     warn(census.frames_leaked, `${count(census.frames_leaked, "frame")} leaked.`),
     host.certificate_warnings.map((text) => h("p.notice.due", "Warning: ", text)),
-    host.vms_saving > 0 && h("p.notice.saving", `It is saving ${count(host.vms_saving, "VM")}.`),
-    host.vms_saved > 0 && savedNotice(host.vms_saved),
-    Object.entries(host.prepared_frames).map(([source, held]) =>
-      h("p.notice.prepared", "It has a prepared copy of ", hostLink(source), `: ${frames(held)}.`),
-    ),
     summary(host, census),
     card("Memory", h("span.quiet", bytes(host.memory_cap_bytes)), memory({ host, census })),
     census.pools.length > 0 && card("Who shares what", null, sharingPicture(census)),
     vms.length > 0 && card("VMs", null, vmTable(vms)),
   ];
 }
-
-const savedNotice = (vms) =>
-  h(
-    "p.notice.saved",
-    `${count(vms, "VM")} saved to its disk, and not running. See `,
-    h("code", "caravan vm resume"),
-  );
 
 function summary(host, census) {
   const pages = sum(census.guests, (guest) => guest.pages);

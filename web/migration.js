@@ -1,18 +1,17 @@
 // One migration, live or ended.
 
-import { countdown, forecast, hasDeadline } from "./deadline.js";
+import { throughputChart } from "./chart.js";
 import { h } from "./dom.js";
 import { byName, bytes, count, duration, number, rate, time, words } from "./format.js";
 import { bar, card, heading, hostLink, legend, memory, route, stats, table } from "./parts.js";
-import { timelineCard } from "./timeline.js";
 
 const PHASES = ["admitting", "copying", "lent", "auditing", "committing", "releasing"];
-const PREPARING = ["admitting", "copying", "prepared"];
 // A migration that goes well is never suspended, and unconfirmed only for a moment, so those are
 // no steps.
-const UNFINISHED = [...PHASES, "prepared", "suspended", "unconfirmed", "unknown"];
+const UNFINISHED = [...PHASES, "suspended", "unconfirmed", "unknown"];
 const GUEST_PHASES = ["waiting", "copying", "handed_over", "verified", "kept", "settled"];
-const MOST_NAMED = 80; // More VMs than this become dots.
+const MOST_SAMPLES = 1200;
+const samplesById = new Map();
 
 export const isRunning = (status) => UNFINISHED.includes(status.state);
 export const shownState = (status) => (status.in_doubt ? "in_doubt" : status.state);
@@ -27,15 +26,25 @@ export function warnings(status) {
     resolved_vms: (vms) => `${unheard(vms)} Their copies have since been revived or discarded.`,
     missing_vms: (vms) => `${destination} has said that it does not have ${vms}.`,
     suspect_vms: (vms) => `${vms} may be running on damaged memory.`,
-    vms_refused: (vms) => `The drain has no place for ${vms}.`,
   })
     .filter(([field]) => status[field]?.length > 0)
     .map(([field, tell]) => tell(status[field].join(", ")));
 }
 
+// The agents keep no history, so the chart is of what this page has seen.
+export function record(status) {
+  const { id, state, seconds, rate_bytes_per_s: sent, dirty_bytes_per_s: dirtied } = status;
+  let samples = samplesById.get(id) ?? [];
+  if (state === "admitting" || !(seconds > (samples.at(-1)?.seconds ?? 0))) return;
+  samples.push({ seconds, sent, dirtied, back: status.reverse_rate_bytes_per_s });
+  if (samples.length > MOST_SAMPLES) samples = samples.filter((_, i) => i % 2 === 0);
+  samplesById.set(id, samples);
+}
+
 export async function load(get, id) {
   const status = await get(`migrations/${id}`);
   if (!isRunning(status)) return { status, ends: [] };
+  record(status);
   // Either may be down, and an agent's own page knows only one of them.
   const ask = (name) => get(`hosts/${name}`).catch(() => null);
   const ends = await Promise.all([status.source, status.destination].map(ask));
@@ -44,8 +53,8 @@ export async function load(get, id) {
 
 export function draw({ status, ends }) {
   const origin = `started by ${status.started_by}, ${time(status.started_unix_ms)}`;
-  const what = status.prepares ? "a prepared copy" : count(status.vms.length, "VM");
-  const about = [h("code", status.id), ` · ${what} · ${origin}`];
+  const about = [h("code", status.id), ` · ${count(status.vms.length, "VM")} · ${origin}`];
+  const samples = samplesById.get(status.id) ?? [];
   const hostCard = (end) => card(["Memory of ", hostLink(end.host.name)], null, memory(end));
   const top = [
     heading(route(status), shownState(status), about),
@@ -61,42 +70,36 @@ export function draw({ status, ends }) {
     isRunning(status) && card("Progress", steps(status), progress(status)),
     h(
       "div.columns",
-      status.timeline && timelineCard(status.timeline),
-      status.vms.length > 0 && card("VMs", null, guests(status)),
+      samples.length > 0 ? throughput(status, samples) : account(status),
+      card("VMs", null, guests(status)),
       ends.map(hostCard),
-      !isRunning(status) && account(status),
+      samples.length > 0 && !isRunning(status) && account(status),
     ),
   ];
 }
 
 function summary(status) {
-  const { seconds, seconds_left: left, stall_ms: stall, prepares } = status;
-  const running = isRunning(status);
+  const { seconds, seconds_left: left, stall_ms: stall } = status;
   const estimate = left > 0 && status.state !== "suspended" ? duration(left) : "–";
-  const clock = running
-    ? [prepares ? "A drain would take" : "Time left", estimate, `after ${duration(seconds)}`]
-    : ["Took", duration(seconds), !prepares && `in ${status.mode} mode`];
-  const deadline = running ? countdown(status) : duration(status.deadline_seconds);
+  const clock = isRunning(status)
+    ? ["Time left", estimate, `after ${duration(seconds)}`]
+    : ["Took", duration(seconds), `in ${status.mode} mode`];
   const stalled =
     stall?.max > 0
       ? [duration(stall.max / 1000), `${duration(stall.median / 1000)} at the median`]
       : ["–", stall ? "no VM has been handed over" : "not known"];
-  const inStep = [bytes(status.prepared_bytes), `${bytes(status.remaining_bytes)} out of date`];
   return stats(
     clock,
-    hasDeadline(status) && ["Deadline", deadline, forecast(status)],
     ["Footprint", bytes(status.footprint_bytes), `${bytes(status.unshared_bytes)} without sharing`],
     ["Sent", bytes(status.wire_bytes), `${bytes(status.reverse_wire_bytes)} came back`],
-    prepares ? running && ["Up to date", ...inStep] : ["Worst stall", ...stalled],
+    ["Worst stall", ...stalled],
   );
 }
 
-const steps = ({ state, prepares }) =>
+const steps = ({ state }) =>
   h(
     "ol.steps",
-    (prepares ? PREPARING : PHASES).map((phase) =>
-      h("li", { "aria-current": phase === state }, phase),
-    ),
+    PHASES.map((phase) => h("li", { "aria-current": phase === state }, phase)),
   );
 
 export function progressBar({ state, footprint_bytes: whole, remaining_bytes: left }) {
@@ -109,10 +112,21 @@ const progress = (status) => [
     "div.caption",
     h("span", status.strategy),
     h("span", status.vms_throttled > 0 && `${count(status.vms_throttled, "VM")} slowed`),
-    h("span", !status.prepares && status.rate_bytes_per_s > 0 && rate(status.rate_bytes_per_s)),
     h("span", `${bytes(status.remaining_bytes)} to go`),
   ),
 ];
+
+const throughput = (status, samples) =>
+  card(
+    "Throughput",
+    null,
+    throughputChart(samples),
+    legend([
+      ["shared", [h("b", rate(status.rate_bytes_per_s)), " sent"]],
+      ["reserved", [h("b", rate(status.dirty_bytes_per_s)), " added by VMs' writes"]],
+      ["lent", [h("b", rate(status.reverse_rate_bytes_per_s)), " coming back"]],
+    ]),
+  );
 
 const account = (status) =>
   card(
@@ -139,32 +153,22 @@ function guests(status) {
     if (status.resolved_vms.includes(name)) return "revived_or_discarded";
     if (status.missing_vms.includes(name)) return "missing";
     if (moved.has(name)) return "moved";
-    if (status.prepares) return "at_home";
     if (["unconfirmed", "unknown"].includes(status.state)) return status.state;
     return isRunning(status) ? "waiting" : "stayed";
   };
   const all = status.vms.map((name, i) => ({ name, phase: otherwise(name), ...status.guests[i] }));
   all.sort((a, b) => byName(a.name, b.name));
-  const late = new Set(status.vms_late);
   const style = `--name:${Math.max(...status.vms.map((name) => name.length))}ch`;
   const phases = Object.entries(Object.groupBy(all, ({ phase }) => phase));
   phases.sort(([a], [b]) => GUEST_PHASES.indexOf(a) - GUEST_PHASES.indexOf(b));
   return [
-    h(
-      all.length > MOST_NAMED ? "div.guests.crowd" : "div.guests",
-      { style },
-      all.map((each) => guest(each, late.has(each.name))),
-    ),
-    legend([
-      ...phases.map(([phase, some]) => [phase, [h("b", some.length), ` ${words(phase)}`]]),
-      ...(late.size > 0 ? [["late", [h("b", late.size), " late"]]] : []),
-    ]),
+    h(all.length > 80 ? "div.guests.crowd" : "div.guests", { style }, all.map(guest)),
+    legend(phases.map(([phase, some]) => [phase, [h("b", some.length), ` ${words(phase)}`]])),
   ];
 }
 
-function guest({ name, phase, private_bytes: whole = 0, remaining_bytes: left = 0 }, late) {
+function guest({ name, phase, private_bytes: whole = 0, remaining_bytes: left = 0 }) {
   const title = `${name}: ${words(phase)}${left > 0 ? `, ${bytes(left)} to go` : ""}`;
   const done = whole > 0 ? Math.max(0, 1 - left / whole) : 1;
-  const kind = late ? `${phase}.late` : phase;
-  return h(`div.guest.${kind}`, { title }, h("span", name), bar([[phase, done]], 1));
+  return h(`div.guest.${phase}`, { title }, h("span", name), bar([[phase, done]], 1));
 }

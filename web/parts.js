@@ -1,7 +1,7 @@
 // What more than one view is made of.
 
 import { h } from "./dom.js";
-import { bytes, PAGE_BYTES, percent, sum, words } from "./format.js";
+import { bytes, PAGE_BYTES, percent, words } from "./format.js";
 
 export const pill = (state) => h(`span.pill.${state}`, words(state));
 export const hostHref = (name) => `#/hosts/${name}`;
@@ -24,9 +24,9 @@ export const card = (title, aside, ...content) =>
 export const stats = (...all) =>
   h(
     "dl.stats",
-    all
-      .filter(Boolean)
-      .map(([label, value, note]) => h("div", h("dt", label), h("dd", value), h("dd.note", note))),
+    all.map(([label, value, note]) =>
+      h("div", h("dt", label), h("dd", value), h("dd.note", note)),
+    ),
   );
 
 // `parts` are [class, amount].
@@ -54,18 +54,15 @@ export function table(titles, rows) {
 
 // A host's cap as [use, bytes]. Without a census, shared and private are not told apart.
 export function memoryUses(host, census) {
-  const prepared = sum(Object.values(host.prepared_frames), (frames) => frames * PAGE_BYTES);
-  const used = host.frames_used * PAGE_BYTES - prepared;
+  const used = host.frames_used * PAGE_BYTES;
   const reserved = host.frames_reserved * PAGE_BYTES;
   const shared = Math.min(used, (census?.frames_shared ?? 0) * PAGE_BYTES);
   const inUse = census ? { shared, private: used - shared } : { used };
-  const free = host.memory_cap_bytes - used - prepared - reserved;
-  const copies = prepared > 0 && { in_prepared_copies: prepared };
-  return Object.entries({ ...inUse, ...copies, reserved, free });
+  return Object.entries({ ...inUse, reserved, free: host.memory_cap_bytes - used - reserved });
 }
 
 export function memory({ host, census }) {
   const uses = memoryUses(host, census);
-  const entries = uses.map(([use, amount]) => [use, [h("b", bytes(amount)), ` ${words(use)}`]]);
+  const entries = uses.map(([use, amount]) => [use, [h("b", bytes(amount)), ` ${use}`]]);
   return [bar(uses, host.memory_cap_bytes), legend(entries)];
 }

@@ -42,30 +42,16 @@ class FleetOutlook final : public Outlook {
   Result<std::vector<api::Event>> events() override { return events_.get(); }
 
  private:
-  Result<Overview> read_overview() {
+  Result<Overview> read_overview() const {
     Overview overview;
     ASSIGN_OR_RETURN(overview.hosts, list_hosts(client_));
     ASSIGN_OR_RETURN(overview.migrations,
                      list_migrations(client_, {.limit = Overview::kMostEnded, .all_open = true}));
     overview.rolls = read_current_rolls(client_.store()).value_or(Rolls());
-    keep_connections(overview);
     return overview;
   }
 
-  // The next overview asks the same sources, and a handshake costs more than many calls.
-  void keep_connections(const Overview& overview) {
-    std::vector<AgentClient> sources;
-    for (const api::Migration& status : overview.migrations) {
-      const auto host =
-          std::ranges::lower_bound(overview.hosts, status.source(), {}, &api::Host::name);
-      if (!is_final(status) && host != overview.hosts.end())
-        sources.push_back(client_.agent(*host));
-    }
-    sources_ = std::move(sources);
-  }
-
   const Client client_;
-  std::vector<AgentClient> sources_;
   // Many browsers cost the fleet no more than one.
   Cached<Result<Overview>> overview_{400ms, 1, [this] { return read_overview(); }};
   Cached<Result<std::vector<api::Event>>> events_{

@@ -106,10 +106,6 @@ void Report::follow(GuestIndex guest) {
     stalls_.hand_over(guest, lent->loan);
     if (lent->has_leave) given_leave_.insert(guest);
     if (!lent->has_leave) given_leave_.erase(guest);
-    away_.insert(guest);
-  } else if (away_.erase(guest) > 0 && !is<Gone>(loan) && !state_.facts.trouble &&
-             !at_end(state_.commit)) {
-    heard_.set_recalls(heard_.recalls() + 1);
   }
   if ((at_end(loan) || is<Ahead>(loan)) && !source_.group()[guest]->metadata().quarantined)
     stalls_.settle(guest, source_.now());

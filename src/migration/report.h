@@ -72,8 +72,7 @@ class Report {
   std::optional<Instant> asking_etcd_since_;
   std::optional<Instant> leave_stands_since_;  // With a link.
   std::set<GuestIndex> given_leave_;           // In their latest loans.
-  std::set<GuestIndex> away_;
-  bool any_silent_ = false;  // On the destination.
+  bool any_silent_ = false;                    // On the destination.
   std::optional<Instant> ended_at_;
 };
 

@@ -19,8 +19,6 @@ void StatusBoard::post(api::Migration status) {
   if (status.state() != status_.state())
     spdlog::info("migration={} state={} {}", status.id(), enum_name(status.state()),
                  status.reason());
-  timeline_.follow(status);
-  timeline_.describe(status);
   status_ = std::move(status);
   changed_.notify_all();
 }

@@ -4,7 +4,6 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
-#include "migration/timeline.h"
 #include "proto/model.pb.h"
 
 namespace caravan {
@@ -25,14 +24,13 @@ class StatusBoard {
   }
   // Waits until the status has changed from `seen`, or for a fifth of a second.
   api::Migration next_status(const api::Migration& seen) const;
-  // It logs a new state, and adds the timeline.
+  // It logs a new state.
   void post(api::Migration status);
 
  private:
   mutable Mutex mutex_;
   mutable std::condition_variable changed_;
   api::Migration status_ GUARDED_BY(mutex_);
-  Timeline timeline_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

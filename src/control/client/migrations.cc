@@ -133,9 +133,7 @@ Result<std::vector<api::Migration>> list_migrations(const Client& client,
                                                     const MigrationFilter& filter) {
   ASSIGN_OR_RETURN(const auto entries, client.registry().migrations(filter));
   return map_in_parallel(entries, [&](const MigrationEntry& entry) {
-    api::Migration status = entry.open ? current_status(client, entry) : entry.record.status();
-    status.clear_timeline();
-    return status;
+    return entry.open ? current_status(client, entry) : entry.record.status();
   });
 }
 

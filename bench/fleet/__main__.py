@@ -46,7 +46,6 @@ def main():
     add(hollow.freeze, directory=Path, seconds=10)
     add(hollow.restart, directory=Path)
     add(hollow.recovery, directory=Path)
-    add(measure.commands)
     add(clients.write, numbers=numbers, until=Path)
     add(measure.idle, bandwidth="16mbit")
     add(measure.roll, parallel=int, bandwidth="16mbit", hook="sleep 2")

@@ -5,9 +5,8 @@ import re
 import subprocess
 import time
 from collections import Counter
-from urllib.request import urlopen
 
-from common import CARAVAN, TEMPLATE_PAGES, caravan, etcd_members, etcd_metrics, in_parallel, spread
+from common import TEMPLATE_PAGES, caravan, etcd_members, etcd_metrics, in_parallel, spread
 
 LONE_DRAINS = 5
 
@@ -34,42 +33,6 @@ def idle(bandwidth):
         "vm_list_s": spread(_timed("vm", "list")[0] for _ in range(3)),
         "placed_and_admitted_s": spread(placements),
     } | _drain_figures(drains)
-
-
-def commands() -> dict[str, object]:
-    """The seconds of three runs of each command, and its peak memory. The site s1 is drained."""
-    parallel = max(len(caravan("host", "list")) // 10, 1)
-    lines = [
-        "host list",
-        "host list -o json",
-        "host list --selector rack=r3",
-        "vm list",
-        "vm list --limit 20",
-        "vm list --selector site=s1",
-        f"fleet roll --dry-run --max-parallel {parallel} --service-time 5m",
-    ]
-    figures = {line: _summary([_run(line) for _ in range(3)]) for line in lines}
-
-    vm = caravan("vm", "list", "--selector", "site=s1")[0]["name"]
-    caravan("vm", "label", vm, "role=db")
-    caravan("rule", "create", "db", "--apart", "role=db")
-    drains = []
-    for _ in range(3):
-        host = caravan("vm", "show", vm)["host"]
-        drains.append(_run(f"drain {host} --detach"))
-        caravan("migration", "watch", caravan("migration", "list", "--host", host)[-1]["id"])
-        caravan("host", "uncordon", host)
-    caravan("rule", "delete", "db")
-    figures["drain --detach, with a rule"] = _summary(drains)
-
-    with subprocess.Popen(
-        [CARAVAN, "web", "--listen", "127.0.0.1:0"], stderr=subprocess.PIPE, text=True
-    ) as web:
-        url = web.stderr.readline().split()[-1].rstrip("/")
-        for path in ("/api/overview", "/metrics"):
-            figures[path] = [_fetch(url + path) for _ in range(3)]
-        web.terminate()
-    return figures
 
 
 def roll(parallel, bandwidth, hook):
@@ -135,25 +98,6 @@ def audit(vms):
         "problems": len(problems),
         "first_problems": problems[:10],
     }
-
-
-def _run(line: str) -> tuple[float, int]:
-    start = time.monotonic()
-    output = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    _, status, usage = os.wait4(subprocess.Popen([CARAVAN, *line.split()], **output).pid, 0)
-    assert status == 0, line
-    return round(time.monotonic() - start, 2), usage.ru_maxrss // 1024
-
-
-def _summary(runs: list[tuple[float, int]]) -> dict[str, object]:
-    return {"s": [seconds for seconds, _ in runs], "mib": max(mib for _, mib in runs)}
-
-
-def _fetch(url: str) -> float:
-    time.sleep(2)  # The page's cache lasts less long.
-    start = time.monotonic()
-    urlopen(url).read()
-    return round(time.monotonic() - start, 2)
 
 
 def _timed(*words, **options):

@@ -104,8 +104,8 @@ Result<Report> plan_takeover(const Client& client, const std::string& id, StartF
   Roll& roll = stored.roll;
   *roll.mutable_options() = flags.options.over(roll.options());
   RETURN_IF_ERROR(check_restart_is_stated(roll.options()));
-  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, selector_of(roll.options())));
-  ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client, fleet));
+  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client));
+  ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
   const api::RollForecast plan = forecast_rest(roll, with_live_figures(client, fleet), rules,
                                                flags.service_time, surveyor(client), unix_ms());
   Report rest = report(plan);
@@ -131,12 +131,12 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
   RETURN_IF_ERROR(check_restart_is_stated(wanted));
 
   const bool asks = !flags.dry_run && !flags.yes && ::isatty(STDIN_FILENO) != 0;
-  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, selector_of(wanted)));
+  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client));
   const std::string id = fmt::format("r-{:08x}", fresh_seed() >> 32);
   ASSIGN_OR_RETURN(Roll roll, make_roll(id, wanted, fleet, unix_ms()));
   *roll.mutable_options() = flags.options.over_defaults(roll.hosts_size());
   if (flags.dry_run || asks) {
-    ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client, fleet));
+    ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
     const api::RollForecast plan = forecast(roll, with_live_figures(client, fleet), rules,
                                             flags.service_time, surveyor(client));
     const Status allowed = check_sites_are_free(client.store(), roll);

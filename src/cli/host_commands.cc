@@ -24,14 +24,14 @@ void warn_of_other_releases(const std::vector<api::Host>& hosts) {
     warn(message_of(check_same_api(absl::StrJoin(names, ", "), version)));
 }
 
-Result<Report> list(const Client& client, const HostFilter& filter, bool json) {
+Result<Report> list(const Client& client, const HostFilter& filter) {
   ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client, filter));
   std::set<std::string> warnings;  // Every host has the same one of the authority, or of etcd.
   for (const api::Host& host : hosts)
     warnings.insert(host.certificate_warnings().begin(), host.certificate_warnings().end());
   std::ranges::for_each(warnings, warn);
   warn_of_other_releases(hosts);
-  return json ? Report{as_json(hosts)} : Report{.text = format_list(hosts)};
+  return Report{as_json(hosts), format_list(hosts)};
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
@@ -140,10 +140,7 @@ void add_host_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "host", "See, check, cordon and retire hosts");
   CLI::App& listing = add_command(group, "list", "List the hosts and their memory",
                                   "caravan host list --selector site=oslo");
-  HostFilter& filter =
-      program.on<HostFilter>(listing, [&](const Client& client, const HostFilter& given) {
-        return list(client, given, program.wants_json());
-      });
+  HostFilter& filter = program.on<HostFilter>(listing, list);
   add_labels(listing, "--selector", filter.selector, "Only hosts with this label");
   add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
   // This gives fresh figures in place of ones up to 10 s old; the gain was not measured. It is off

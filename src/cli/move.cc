@@ -15,7 +15,6 @@
 #include "control/fleet/drain.h"
 #include "control/fleet/file_watch.h"
 #include "control/fleet/remains.h"
-#include "registry/keys.h"
 
 namespace caravan {
 namespace {
@@ -180,13 +179,9 @@ void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags
 
 // The host stays empty only under a cordon that no roll will lift. The drain's agent has left one,
 // unless it found a roll's there `before`, and that must do if etcd is away now.
-Result<Remains> look_under_cordon(const Client& caller, const std::string& host,
+Result<Remains> look_under_cordon(const Client& client, const std::string& host,
                                   const AgentClient& agent, const std::vector<std::string>& moved,
                                   Cordon before, const std::vector<api::Template>& read) {
-  const KeyRange open = KeyRange::under(keys::open(host));
-  const Client client =
-      caller.reading_ahead({KeyRange::only(keys::cordoned(host)), open, open,
-                            KeyRange::under(keys::vm_on(host)), KeyRange::under(keys::moving())});
   const Result<Cordon> found = read_cordon(client.store(), host);
   const Status taken =
       found.ok() && *found != Cordon::kOfAnOperator ? take_cordon(client, host) : found.status();
@@ -201,11 +196,7 @@ Result<Remains> look_under_cordon(const Client& caller, const std::string& host,
 
 }  // namespace
 
-Result<Report> drain(const Client& caller, const MoveFlags& flags) {
-  const KeyRange own = KeyRange::under(keys::host(flags.source));
-  const Client client =
-      caller.reading_ahead({own, KeyRange::only(keys::cordoned(flags.source)),
-                            KeyRange::under(keys::host(flags.destination)), own, own});
+Result<Report> drain(const Client& client, const MoveFlags& flags) {
   // Found now, because etcd may be away afterwards.
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
   ASSIGN_OR_RETURN(const Cordon before, read_cordon(client.store(), flags.source));

@@ -142,14 +142,14 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
   return make(client, flags, parent.pages());
 }
 
-Result<Report> list(const Client& client, const VmFilter& filter, bool json) {
+Result<Report> list(const Client& client, const VmFilter& filter) {
   const Status whole = check_nobody_awaited(client.store(), "be sure to list every VM");
   if (!absl::IsFailedPrecondition(whole)) RETURN_IF_ERROR(whole);
   if (!whole.ok()) warn(message_of(whole));
   ASSIGN_OR_RETURN(const std::vector<api::Vm> vms, list_vms(client, filter));
   if (std::ranges::any_of(vms, &api::Vm::published))
     tell("As the hosts last published them, so steps may be minutes old; --live asks each host.\n");
-  return json ? Report{as_json(vms)} : Report{.text = format_list(vms)};
+  return report_list(vms);
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
@@ -306,10 +306,7 @@ void add_vm_commands(Program& program) {
   add_create_and_clone(program, group);
 
   CLI::App& listing = add_command(group, "list", "List the VMs", "caravan vm list --host h1");
-  VmFilter& filter =
-      program.on<VmFilter>(listing, [&](const Client& client, const VmFilter& given) {
-        return list(client, given, program.wants_json());
-      });
+  VmFilter& filter = program.on<VmFilter>(listing, list);
   add_name(listing, "--host", "host", filter.host, "Only this host's");
   add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
   add_labels(listing, "--label", filter.labels, "Only those that have this label themselves");

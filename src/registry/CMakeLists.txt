@@ -2,6 +2,6 @@ caravan_proto(etcd)
 caravan_proto(generation)
 caravan_proto(inventory USES caravan::records_proto)
 caravan_proto(calls GRPC USES caravan::generation_proto caravan::inventory_proto)
-caravan_proto(store GRPC USES caravan::records_proto)
+caravan_proto(store GRPC)
 caravan_library(registry USES caravan::security caravan::etcd_proto caravan::store_proto caravan::calls_proto
                 caravan::fleet_proto)

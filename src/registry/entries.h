@@ -18,7 +18,6 @@ namespace caravan {
 inline constexpr Duration kAliveInterval = 1500ms;  // Between an agent's signs of life.
 inline constexpr Duration kLongestSilence = 5s;     // After that a host is not alive.
 inline constexpr size_t kMaxGroup = 1000;           // The VMs that one write can hold.
-inline constexpr size_t kEnoughHolders = 64;        // Of a template, for a host that wants it.
 // What a revival adds to a VM's epoch. It is more moves than a VM makes.
 inline constexpr uint64_t kRevivalLeap = 1'000'000;
 

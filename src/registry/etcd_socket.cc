@@ -11,7 +11,6 @@
 #include "base/file.h"
 #include "base/ids.h"
 #include "proto/etcd.pb.h"
-#include "registry/catalogue.h"
 #include "registry/etcd_watch.h"
 #include "registry/format.h"
 #include "registry/keys.h"
@@ -115,8 +114,7 @@ etcd::LeaseRequest naming(LeaseId lease) {
 EtcdSocket::EtcdSocket(const std::filesystem::path& socket)
     : channel_(grpc::CreateCustomChannel("unix:" + socket.string(),
                                          grpc::InsecureChannelCredentials(),
-                                         direct_channel_arguments(kPingInterval))),
-      catalogue_(std::make_shared<Catalogue>(*this)) {}
+                                         direct_channel_arguments(kPingInterval))) {}
 
 Result<Store::Reply> EtcdSocket::transact(const Transaction& transaction) {
   if (!ReadBatches::takes(transaction)) return send(transaction);
@@ -177,8 +175,6 @@ Result<std::vector<Write>> EtcdSocket::changes(Revision after, Revision until) {
   watches_.insert({until, {watch, Clock::now()}});
   return writes;
 }
-
-Result<store::Page> EtcdSocket::list(const store::Query& query) { return catalogue_->list(query); }
 
 std::string EtcdSocket::token_flag(const std::filesystem::path& key_file) {
   return "--auth-token=jwt,sign-method=HS256,priv-key=" + key_file.string();

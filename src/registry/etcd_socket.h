@@ -17,7 +17,6 @@
 
 namespace caravan {
 
-class Catalogue;
 class EtcdWatch;
 
 // Each call is tried once. It fails with INVALID_ARGUMENT if it can never succeed, with
@@ -35,7 +34,6 @@ class EtcdSocket final : public Store {
   Result<bool> renew_lease(LeaseId lease) override;
   Status revoke_lease(LeaseId lease) override;
   Result<std::vector<Write>> changes(Revision after, Revision until) override;
-  Result<store::Page> list(const store::Query& query) override;
 
   // Turns etcd's own access control off, if it is on. etcd must have been started with
   // `token_flag(key_file)`, for a file of random letters that only this member can read.
@@ -53,7 +51,6 @@ class EtcdSocket final : public Store {
               google::protobuf::Message& response, const std::string& token = "");
 
   const std::shared_ptr<grpc::Channel> channel_;
-  const std::shared_ptr<Catalogue> catalogue_;
   // Plain reads, such as the one before a commit, do not wait for the log.
   ReadBatches plain_{std::bind_front(&EtcdSocket::send, this), kPatience / 10};
   ReadBatches ordered_{std::bind_front(&EtcdSocket::send, this), kPatience / 10};

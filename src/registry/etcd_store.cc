@@ -19,12 +19,6 @@ class RemoteStore final : public Store {
     return from_wire(std::move(reply));
   }
 
-  Result<store::Page> list(const store::Query& query) override {
-    store::Page page;
-    RETURN_IF_ERROR(members_->call(method("List"), query, page));
-    return page;
-  }
-
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
     store::Lease request;
     request.set_ttl_s(static_cast<uint32_t>(ttl.count()));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "proto/store.pb.h"
-
 namespace caravan {
 
 void GuardedStore::guard(const std::vector<KeyRange>& ranges, Revision since) {
@@ -31,7 +29,5 @@ Result<Store::Reply> GuardedStore::pass_on(const Transaction& transaction) {
   revision_ = std::max(revision_, reply.revision);
   return reply;
 }
-
-Result<store::Page> GuardedStore::list(const store::Query& query) { return store_.list(query); }
 
 }  // namespace caravan

@@ -21,7 +21,6 @@ class GuardedStore final : public Store {
   Revision revision() const { return revision_; }
 
   Result<Reply> transact(const Transaction& transaction) override;
-  Result<store::Page> list(const store::Query& query) override;
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override { return store_.grant_lease(ttl); }
   Result<bool> renew_lease(LeaseId lease) override { return store_.renew_lease(lease); }
   Status revoke_lease(LeaseId lease) override { return store_.revoke_lease(lease); }

@@ -5,13 +5,11 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <random>
 
 #include "base/ids.h"
 #include "base/random.h"
 #include "registry/access.h"
 #include "registry/keys.h"
-#include "registry/listing.h"
 #include "registry/registry.h"
 
 namespace caravan {
@@ -58,21 +56,6 @@ Result<std::vector<HostEntry>> those_alive(Store& store, std::span<const std::st
       hosts.push_back(*std::move(entry));
   }
   return hosts;
-}
-
-// The others come in an order of that host's own, so that all of them share the work.
-Status put_neighbours_first(Store& store, const std::string& host,
-                            std::vector<std::string>& names) {
-  store::Query query;
-  query.add_hosts(host);
-  query.set_with_neighbours(true);
-  query.set_limit(kEnoughHolders / 2);
-  ASSIGN_OR_RETURN(const std::vector<HostEntry> site, find_hosts(store, query));
-  std::ranges::shuffle(names, std::mt19937_64(hash_text(host)));
-  std::ranges::partition(names, [&](const std::string& name) {
-    return std::ranges::any_of(site, [&](auto& other) { return other.record.name() == name; });
-  });
-  return ok();
 }
 
 uint64_t incarnation_in(const Snapshot& snapshot, const std::string& name) {
@@ -216,23 +199,36 @@ Result<bool> Registry::is_alive(const std::string& host) {
   return snapshot.has(keys::alive(host));
 }
 
-Result<std::vector<HostEntry>> Registry::hosts() { return find_hosts(*store_, {}); }
+Result<std::vector<HostEntry>> Registry::hosts() {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::hosts())}));
+  std::vector<HostEntry> hosts;
+  for (const std::string& name : names_under(snapshot, keys::hosts())) {
+    const Result<HostEntry> entry = host_in(snapshot, name);
+    if (absl::IsNotFound(entry.status())) continue;
+    // A host whose record is damaged cannot be reached, but it may well have guests.
+    hosts.push_back(entry.value_or(HostEntry()));
+    hosts.back().record.set_name(name);
+  }
+  return hosts;
+}
 
-Result<std::vector<HostEntry>> Registry::holders_of(const std::string& name,
-                                                    const std::string& asker) {
+Result<std::map<std::string, records::Roster>> Registry::rosters() {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::hosts())}));
+  std::map<std::string, records::Roster> rosters;
+  for (const std::string& name : names_under(snapshot, keys::hosts())) {
+    if (!snapshot.has(keys::alive(name))) continue;
+    Result<records::Roster> roster = decode<records::Roster>(snapshot, keys::roster(name));
+    if (roster.ok() && roster->incarnation() == incarnation_in(snapshot, name))
+      rosters[name] = *std::move(roster);
+  }
+  return rosters;
+}
+
+Result<std::vector<HostEntry>> Registry::holders_of(const std::string& name) {
   ASSIGN_OR_RETURN(const TemplateCopies copies, copies_of_template(name));
   std::vector<std::string> names;
   for (const auto& [host, holding] : copies.by_host) names.push_back(host);
-  if (asker.empty() || names.size() <= kEnoughHolders) return those_alive(*store_, names);
-
-  RETURN_IF_ERROR(put_neighbours_first(*store_, asker, names));
-  std::vector<HostEntry> holders;
-  for (const auto some : batches_of<std::string>(names, kEnoughHolders)) {
-    ASSIGN_OR_RETURN(const std::vector<HostEntry> more, those_alive(*store_, some));
-    holders.insert(holders.end(), more.begin(), more.end());
-    if (holders.size() >= kEnoughHolders) break;
-  }
-  return holders;
+  return those_alive(*store_, names);
 }
 
 Status Registry::cordon(const std::string& host, const std::string& by, const std::string& reason) {

@@ -1,4 +1,3 @@
-#include "registry/listing.h"
 #include "registry/registry_testing.h"
 
 namespace caravan {
@@ -75,7 +74,7 @@ TEST_P(HostsTest, ARosterCountsOnlyWhileTheAgentThatWroteItIsAlive) {
   for (const Incarnation& host : {a_, b_, c_}) must(registry_.publish_roster(host, {}));
   must(registry_.sign_off(a_));
   start("b");
-  EXPECT_THAT(must(find_rosters(*unruly_, {"a", "b", "c"})), ElementsAre(testing::Key("c")));
+  EXPECT_THAT(must(registry_.rosters()), ElementsAre(testing::Key("c")));
 }
 
 TEST_P(HostsTest, ACordonIsInTheNameOfTheFirstToOrderIt) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/ids.h"
-#include "base/notifier.h"
 #include "proto/store.grpc.pb.h"
 #include "registry/format.h"
 #include "registry/keys.h"
@@ -60,7 +59,6 @@ class KeysService final : public store::Keys::Service {
  public:
   KeysService(RegistryServer& server, MemberHooks hooks)
       : server_(server), store_(*server.store()), hooks_(std::move(hooks)) {}
-  ~KeysService() override { ending_.close(); }
 
   grpc::Status Transact(Context* context, const store::Transaction* request,
                         store::Reply* reply) override {
@@ -70,15 +68,6 @@ class KeysService final : public store::Keys::Service {
       if (context->IsCancelled()) return absl::CancelledError();
       ASSIGN_OR_RETURN(Store::Reply result, transact_as(store_, caller, from_wire(*request)));
       *reply = to_wire(std::move(result));
-      return ok();
-    }());
-  }
-
-  grpc::Status List(Context*, const store::Query* query, store::Page* page) override {
-    return to_grpc([&]() -> Status {
-      ASSIGN_OR_RETURN(const Caller caller, server_.admit());
-      if (caller && !caller->is_person()) return needs_an_operator(*caller);
-      ASSIGN_OR_RETURN(*page, store_.list(*query));
       return ok();
     }());
   }
@@ -139,15 +128,6 @@ class KeysService final : public store::Keys::Service {
   RegistryServer& server_;
   Store& store_;
   const MemberHooks hooks_;
-  Notifier ending_;
-  // So that no caller has to wait for much catching up.
-  std::jthread following_{[this] {
-    store::Query nothing;
-    nothing.set_of(store::Query::ROSTERS);
-    while (ending_.wait(1s)) {
-      if (server_.serves()) store_.list(nothing).IgnoreError();
-    }
-  }};
 };
 
 }  // namespace

@@ -45,6 +45,8 @@ class Registry {
                     const std::string& keeper = "");
   Status sign_off(const Incarnation& self);
   Status publish_roster(const Incarnation& self, records::Roster roster);
+  // By host, for those whose present agent has published one.
+  Result<std::map<std::string, records::Roster>> rosters();
   Result<HostEntry> host(const std::string& name);
   Result<std::vector<HostEntry>> hosts();
   Result<bool> is_alive(const std::string& host);  // Never stale.
@@ -85,8 +87,7 @@ class Registry {
   Result<TemplateCopies> copies_of_template(const std::string& name);
   Result<std::vector<std::string>> conflicted_templates();  // Some may have no copies left.
   Result<std::vector<std::string>> template_names();
-  // Those that are alive. Of very many, a host that asks gets only enough, its neighbours first.
-  Result<std::vector<HostEntry>> holders_of(const std::string& name, const std::string& asker = "");
+  Result<std::vector<HostEntry>> holders_of(const std::string& name);  // Those that are alive.
   Result<std::vector<std::string>> templates_held_by(const std::string& host);
 
   // VMs. Reads give the true owner, even between a commit and the update of the VM's own key.

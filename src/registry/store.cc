@@ -2,17 +2,16 @@
 
 #include <algorithm>
 
-#include "registry/catalogue.h"
-
 namespace caravan {
 namespace {
 
+constexpr size_t kPageKeys = 2000;
 constexpr size_t kBundle = 32;
 constexpr size_t kMostRanges = 2000;  // In one transaction.
 
-Transaction page_of(const std::vector<KeyRange>& ranges, Revision revision, size_t keys) {
+Transaction page_of(const std::vector<KeyRange>& ranges, Revision revision) {
   Transaction page;
-  for (const KeyRange& range : ranges) page.reads.push_back({range, keys, revision});
+  for (const KeyRange& range : ranges) page.reads.push_back({range, kPageKeys, revision});
   if (page.reads.size() <= kBundle) return page;
 
   std::vector<Transaction> parts;
@@ -53,35 +52,31 @@ Result<std::vector<Write>> Store::changes(Revision, Revision) {
   return error(Code::kOutOfRange, "those changes are not known");
 }
 
-Result<store::Page> Store::list(const store::Query& query) { return Catalogue(*this).list(query); }
-
 Result<Snapshot> Store::read(const std::vector<KeyRange>& ranges) {
   return read_pages(ranges, Revision::kNone, true);
 }
 
-Result<Snapshot> Store::read_at(Revision revision, const std::vector<KeyRange>& ranges,
-                                size_t page_keys) {
-  return read_pages(ranges, revision, false, page_keys);
+Result<Snapshot> Store::read_at(Revision revision, const std::vector<KeyRange>& ranges) {
+  return read_pages(ranges, revision, false);
 }
 
 Result<Snapshot> Store::glance(const std::vector<KeyRange>& ranges) {
   return read_pages(ranges, Revision::kNone, false);
 }
 
-Result<Snapshot> Store::read_pages(std::vector<KeyRange> ranges, Revision revision, bool ordered,
-                                   size_t page_keys) {
+Result<Snapshot> Store::read_pages(std::vector<KeyRange> ranges, Revision revision, bool ordered) {
   Snapshot whole{revision};
   while (!ranges.empty()) {
     const std::vector some(ranges.end() - std::min(ranges.size(), kMostRanges), ranges.end());
     ranges.resize(ranges.size() - some.size());
-    Transaction request = page_of(some, whole.revision, page_keys);
+    Transaction request = page_of(some, whole.revision);
     request.ordered = std::exchange(ordered, false);  // The first page fixes the revision.
     ASSIGN_OR_RETURN(Reply page, transact(request));
     if (whole.revision == Revision::kNone) whole.revision = page.revision;
 
     for (const KeyRange& range : some) {
       const auto found = page.within(range);
-      if (std::ranges::distance(found) < static_cast<ptrdiff_t>(page_keys)) continue;
+      if (std::ranges::distance(found) < static_cast<ptrdiff_t>(kPageKeys)) continue;
       ranges.push_back({std::prev(found.end())->first + '\0', range.end});
     }
     whole.entries.merge(page.entries);

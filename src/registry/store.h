@@ -14,10 +14,6 @@
 #include "base/status.h"
 
 namespace caravan {
-namespace store {
-class Page;
-class Query;
-}  // namespace store
 
 // Counts the transactions that have changed a store.
 enum class Revision : int64_t { kNone };
@@ -134,20 +130,15 @@ class Store {
   // What the revisions after one, and up to another, have written, in order. OUT_OF_RANGE if the
   // store cannot tell, as after a compaction or from afar.
   virtual Result<std::vector<Write>> changes(Revision after, Revision until);
-  // See listing.h. A member answers from memory. Without one, each page reads the whole fleet.
-  virtual Result<store::Page> list(const store::Query& query);
 
   // Each of these reads whole ranges, a page at a time, at one revision. Only `glance` can be
   // stale.
-  static constexpr size_t kPageKeys = 2000;
   Result<Snapshot> read(const std::vector<KeyRange>& ranges);
-  Result<Snapshot> read_at(Revision revision, const std::vector<KeyRange>& ranges,
-                           size_t page_keys = kPageKeys);
+  Result<Snapshot> read_at(Revision revision, const std::vector<KeyRange>& ranges);
   Result<Snapshot> glance(const std::vector<KeyRange>& ranges);
 
  private:
-  Result<Snapshot> read_pages(std::vector<KeyRange> ranges, Revision revision, bool ordered,
-                              size_t page_keys = kPageKeys);
+  Result<Snapshot> read_pages(std::vector<KeyRange> ranges, Revision revision, bool ordered);
 };
 
 }  // namespace caravan

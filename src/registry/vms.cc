@@ -8,7 +8,6 @@
 #include "registry/access.h"
 #include "registry/generation.h"
 #include "registry/keys.h"
-#include "registry/listing.h"
 #include "registry/marks.h"
 #include "registry/ownership.h"
 #include "registry/registry.h"
@@ -261,8 +260,11 @@ Result<std::vector<records::Vm>> Registry::locate(std::span<const records::Vm> v
 }
 
 Result<std::vector<records::Vm>> Registry::vms() {
-  ASSIGN_OR_RETURN(FoundVms all, find_vms(*store_, {}));
-  return std::move(all.vms);
+  ASSIGN_OR_RETURN(const auto all,
+                   Ownership::read(*store_, {KeyRange::under(keys::vm())}, /*glance=*/true));
+  std::vector<records::Vm> vms;
+  for (const auto& [name, vm] : all.vms()) vms.push_back(vm);
+  return vms;
 }
 
 Result<std::vector<records::Vm>> Registry::vms_on(const std::string& host) {

@@ -1,13 +1,11 @@
 #include "agent/daemon/native_folder.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <cstdio>
 
 #include "base/file.h"
-#include "base/random.h"
 
 namespace caravan {
 namespace {
@@ -44,63 +42,23 @@ Status make_durable_folder(const fs::path& path) {
   return ok();
 }
 
-// A failure removes what has been written.
-class NativeDraft final : public Folder::Draft {
- public:
-  NativeDraft(Folder& folder, const fs::path& path) : folder_(folder), folder_path_(path) {}
-  NativeDraft(const NativeDraft&) = delete;
-  NativeDraft& operator=(const NativeDraft&) = delete;
-  ~NativeDraft() override { discard(); }
-
-  Status add(std::span<const Folder::Extent> extents) override {
-    Status added = write(fmt::format("{:x}", fresh_seed()), extents);
-    // The disk then works while the rest is still coming.
-    if (added.ok()) ::sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-    if (!added.ok()) discard();
-    return added;
-  }
-
-  Status finish(const std::string& file, uint64_t size,
-                std::span<const Folder::Extent> extents) override {
-    const absl::Cleanup unless_renamed = [&] { discard(); };
-    RETURN_IF_ERROR(write(file, extents));
-    if (::ftruncate(file_.get(), static_cast<off_t>(size)) != 0 || ::fsync(file_.get()) != 0)
-      return os_error("cannot write {}", path_.string());
-    ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);  // The host has these bytes already.
-    RETURN_IF_ERROR(folder_.rename(path_.filename(), file));
-    path_.clear();
-    return ok();
-  }
-
- private:
-  Status write(const std::string& name, std::span<const Folder::Extent> extents) {
-    if (!file_) {
-      RETURN_IF_ERROR(make_durable_folder(folder_path_));
-      path_ = folder_path_ / (name + kDraft);
-      ASSIGN_OR_RETURN(file_, open_file(path_, O_WRONLY | O_CREAT | O_TRUNC));
+Status write_and_sync(const fs::path& path, uint64_t size,
+                      std::span<const Folder::Extent> extents) {
+  ASSIGN_OR_RETURN(const Fd file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
+  for (auto [offset, bytes] : extents) {
+    while (!bytes.empty()) {
+      const ssize_t count =
+          ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      if (count <= 0) return os_error("cannot write {}", path.string());
+      offset += count;
+      bytes = bytes.subspan(count);
     }
-    for (auto [offset, bytes] : extents) {
-      while (!bytes.empty()) {
-        const ssize_t count =
-            ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-        if (count <= 0) return os_error("cannot write {}", path_.string());
-        offset += count;
-        bytes = bytes.subspan(count);
-      }
-    }
-    return ok();
   }
-
-  void discard() {
-    if (!path_.empty()) ::unlink(std::exchange(path_, {}).c_str());
-    file_ = {};
-  }
-
-  Folder& folder_;
-  const fs::path& folder_path_;
-  fs::path path_;
-  Fd file_;
-};
+  if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0 || ::fsync(file.get()) != 0)
+    return os_error("cannot write {}", path.string());
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // The host has these bytes already.
+  return ok();
+}
 
 }  // namespace
 
@@ -130,8 +88,14 @@ Status NativeFolder::read(const std::string& file, uint64_t offset, std::span<st
   return ok();
 }
 
-std::unique_ptr<Folder::Draft> NativeFolder::draft() {
-  return std::make_unique<NativeDraft>(*this, path_);
+Status NativeFolder::write(const std::string& file, uint64_t size,
+                           std::span<const Extent> extents) {
+  RETURN_IF_ERROR(make_durable_folder(path_));
+  const std::string draft = file + kDraft;
+  Status written = write_and_sync(path_ / draft, size, extents);
+  if (written.ok()) written = rename(draft, file);
+  if (!written.ok()) ::unlink((path_ / draft).c_str());
+  return written;
 }
 
 Status NativeFolder::rename(const std::string& from, const std::string& to) {

@@ -130,12 +130,6 @@ Result<api::Template> TemplateExchange::fetch_from_any(const TemplateIdentity& m
 Result<std::vector<HostEntry>> TemplateExchange::nearest_holders(
     const api::FetchTemplateRequest& request) {
   ASSIGN_OR_RETURN(std::vector<HostEntry> holders, host_.registry.holders_of(request.name()));
-  const auto is_named = [&](const HostEntry& each) { return each.record.name() == request.from(); };
-  if (!request.from().empty() && holders.size() >= kEnoughHolders &&
-      std::ranges::none_of(holders, is_named)) {
-    const Result<HostEntry> named = host_.registry.host(request.from());
-    if (named.ok() && named->alive) holders.push_back(*named);
-  }
   std::ranges::shuffle(holders, std::mt19937_64(host_.platform.fresh_seed()));
   std::ranges::stable_sort(holders, {}, [&](const HostEntry& holder) {
     return std::tuple(holder.record.name() != host_.name(), holder.record.name() != request.from(),

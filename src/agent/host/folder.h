@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,27 +21,13 @@ class Folder {
     std::span<const std::byte> bytes;
   };
 
-  // A file that is written in parts, and gets its name last. Until then it leaves no trace.
-  class Draft {
-   public:
-    virtual ~Draft() = default;
-
-    virtual Status add(std::span<const Extent> extents) = 0;
-    // Adds the last extents, and makes or replaces that file. What no extent covers reads as zeros,
-    // and takes no space.
-    virtual Status finish(const std::string& file, uint64_t size,
-                          std::span<const Extent> extents) = 0;
-  };
-
   virtual ~Folder() = default;
 
   virtual Result<std::vector<std::string>> list() = 0;
   // Fails if the file ends before `bytes` is full.
   virtual Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) = 0;
-  virtual std::unique_ptr<Draft> draft() = 0;
-  Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) {
-    return draft()->finish(file, size, extents);
-  }
+  // Makes or replaces a file. What no extent covers reads as zeros, and takes no space.
+  virtual Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) = 0;
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // One that is not there will do.
   virtual Status remove(const std::string& file) = 0;

@@ -2,20 +2,14 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
-
-#include "base/random.h"
-#include "base/units.h"
 
 namespace caravan {
 namespace {
 
 struct FirstPage {
   uint16_t length;
-  std::array<char, kPageBytes - sizeof(length) - sizeof(uint64_t)> label;
-  uint64_t checksum;
+  std::array<char, kPageBytes - sizeof(length)> label;
 };
-static_assert(sizeof(FirstPage) == kPageBytes);
 
 constexpr const char* kUntagged = "~untagged";
 
@@ -36,44 +30,6 @@ Result<api::TemplateFile> read_label(Folder& folder, const std::string& file) {
       !check_header(label.header()).ok() || !is_digest(label.digest()))
     return error(Code::kDataLoss, "its first page does not describe a template");
   return label;
-}
-
-// A file's is the sum of these, so its pages may be read in any order.
-uint64_t checksum_of(uint64_t page, std::span<const std::byte> bytes) {
-  return mix(hash_bytes(bytes), page);
-}
-
-Result<bool> matches_checksum(Platform& platform, Folder& folder, const TemplateFile& file,
-                              const std::function<Status()>& progress) {
-  constexpr size_t kOtherReaders = 3;
-  FirstPage first{};
-  RETURN_IF_ERROR(folder.read(file.name, 0, std::as_writable_bytes(std::span(&first, 1))));
-  if (first.checksum == 0 || file.label.header().has_generated()) return false;
-
-  const uint64_t pages = file.label.header().pages();
-  std::atomic<uint64_t> next_page = 0;
-  std::atomic<uint64_t> checksum = 0;
-  const auto read_slices = [&](const std::function<Status()>& after_each) {
-    std::vector<std::byte> slice;
-    for (uint64_t page = 0; (page = next_page.fetch_add(TemplateImage::kSlicePages)) < pages;) {
-      slice.resize(std::min<uint64_t>(TemplateImage::kSlicePages, pages - page) * kPageBytes);
-      RETURN_IF_ERROR(folder.read(file.name, offset_of(page), slice));
-      uint64_t sum = 0;
-      for (size_t at = 0; at < slice.size(); at += kPageBytes)
-        sum += checksum_of(page++, std::span(slice).subspan(at, kPageBytes));
-      checksum += sum;
-      RETURN_IF_ERROR(after_each());
-    }
-    return ok();
-  };
-  std::vector<Thread> others;  // A slice that one of them cannot read is missing from the sum.
-  while (others.size() < std::min(kOtherReaders, (pages - 1) / TemplateImage::kSlicePages))
-    others.emplace_back(platform, "template", [&] { read_slices(ok).IgnoreError(); });
-  const Status read = read_slices(progress);
-  next_page = pages;
-  others.clear();
-  RETURN_IF_ERROR(read);
-  return checksum == first.checksum;
 }
 
 // Release 0.1.0 called a file NAME. One whose name stood for other bytes was NAME~refused or
@@ -174,40 +130,23 @@ api::TemplateFile label_of(const TemplateIdentity& identity) {
   return label;
 }
 
-void TemplateFileWriter::add(std::span<const FrameId> frames) {
-  constexpr uint32_t kPagesPerWrite = 16 * kMiB / kPageBytes;
-  FrameId last = kZeroFrame;
-  for (const FrameId frame : frames) {
-    if (pages_ - pages_written_ == kPagesPerWrite) {
-      if (written_.ok()) written_ = draft_->add(unwritten_);
-      unwritten_.clear();
-      pages_written_ = pages_;
-      last = kZeroFrame;
-    }
-    const PageView bytes = arena_.read(frame);
-    if (last != kZeroFrame && raw(frame) == raw(last) + 1) {
-      std::span<const std::byte>& run = unwritten_.back().bytes;
-      run = {run.data(), run.size() + kPageBytes};
-    } else if (frame != kZeroFrame) {
-      unwritten_.push_back({offset_of(pages_), bytes});
-    }
-    checksum_ += checksum_of(pages_++, bytes);
-    last = frame;
-  }
-}
-
-Result<TemplateFile> TemplateFileWriter::finish(const api::TemplateFile& label,
-                                                std::span<const FrameId> all_frames) {
-  if (!label.header().has_generated()) add(all_frames.subspan(pages_));
-  RETURN_IF_ERROR(written_);
+Result<TemplateFile> write_template_file(Folder& folder, const api::TemplateFile& label,
+                                         const Arena& arena, std::span<const FrameId> frames) {
   TemplateFile file{.label = label, .state = TemplateFile::State::kSound};
-  file.label.set_frames(all_frames.size() - std::ranges::count(all_frames, kZeroFrame));
+  file.label.set_frames(frames.size() - std::ranges::count(frames, kZeroFrame));
   file.name = file.proper_name();
-  FirstPage first{.length = static_cast<uint16_t>(file.label.ByteSizeLong()),
-                  .checksum = checksum_};
+  FirstPage first{.length = static_cast<uint16_t>(file.label.ByteSizeLong())};
   CHECK(file.label.SerializeToArray(first.label.data(), first.label.size()));
-  unwritten_.push_back({0, std::as_bytes(std::span(&first, 1))});
-  RETURN_IF_ERROR(draft_->finish(file.name, offset_of(pages_), unwritten_));
+  if (label.header().has_generated()) frames = {};
+
+  std::vector<Folder::Extent> extents = {{0, std::as_bytes(std::span(&first, 1))}};
+  for (size_t page = 0, end = 1; page < frames.size(); page = end++) {
+    if (frames[page] == kZeroFrame) continue;
+    while (end < frames.size() && raw(frames[end]) == raw(frames[end - 1]) + 1) ++end;
+    extents.push_back(
+        {offset_of(page), {arena.read(frames[page]).data(), (end - page) * kPageBytes}});
+  }
+  RETURN_IF_ERROR(folder.write(file.name, offset_of(frames.size()), extents));
   return file;
 }
 
@@ -217,9 +156,9 @@ TemplateImage template_image_in(Folder& folder, const TemplateFile& file) {
           }};
 }
 
-Status check_digest(const Result<std::string>& found, const std::string& digest) {
-  RETURN_IF_ERROR(found.status());
-  return *found == digest ? ok() : error(Code::kDataLoss, "its bytes do not match its digest");
+Status check_digest(TemplateImage& image, const std::string& digest) {
+  ASSIGN_OR_RETURN(const std::string found, image.digest());
+  return found == digest ? ok() : error(Code::kDataLoss, "its bytes do not match its digest");
 }
 
 Status glance_at_template_file(Folder& folder, const TemplateFile& file) {
@@ -235,15 +174,12 @@ Status glance_at_template_file(Folder& folder, const TemplateFile& file) {
 Status check_template_file(Folder& folder, const TemplateFile& file,
                            const std::function<Status()>& progress) {
   RETURN_IF_ERROR(glance_at_template_file(folder, file));
-  return check_digest(template_image_in(folder, file).digest(progress), file.label.digest());
-}
-
-// The checksum may be all that is damaged, so only the digest can condemn a file.
-Status check_template_file(Platform& platform, Folder& folder, const TemplateFile& file,
-                           const std::function<Status()>& progress) {
-  RETURN_IF_ERROR(glance_at_template_file(folder, file));
-  ASSIGN_OR_RETURN(const bool matches, matches_checksum(platform, folder, file, progress));
-  return matches ? ok() : check_template_file(folder, file, progress);
+  TemplateImage image = template_image_in(folder, file);
+  for (uint64_t page = 0; page < file.label.header().pages(); page += TemplateImage::kSlicePages) {
+    RETURN_IF_ERROR(image.next().status());
+    RETURN_IF_ERROR(progress());
+  }
+  return check_digest(image, file.label.digest());
 }
 
 }  // namespace caravan

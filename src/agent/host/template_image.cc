@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "base/sha256/sha256.h"
 #include "migration/transfer/message.h"
 
 namespace caravan {
@@ -53,31 +52,9 @@ Status check_header(const TemplateHeader& header) {
 TemplateImage::TemplateImage(TemplateHeader header, Reader read)
     : header_(std::move(header)), read_(std::move(read)) {}
 
-Result<std::span<const std::byte>> TemplateImage::next(std::string& buffer) {
-  buffer.resize(std::min<uint64_t>(kSlicePages, header_.pages() - page_) * kPageBytes);
-  if (header_.has_generated()) {
-    generate(header_.generated(), page_, buffer);
-  } else {
-    RETURN_IF_ERROR(read_(page_, buffer));
-  }
-  const std::span<const std::byte> bytes = std::as_bytes(std::span(buffer));
-  if (bytes.empty() || bytes.size() % kPageBytes != 0 ||
-      page_ + bytes.size() / kPageBytes > header_.pages()) {
-    return invalid("a template's bytes must come in whole pages, {} in all", header_.pages());
-  }
-  page_ += bytes.size() / kPageBytes;
-  return bytes;
-}
-
-Result<std::string> TemplateImage::digest(const std::function<Status()>& after_each_slice) {
-  CHECK(page_ == 0);
-  Sha256 digest;
-  for (std::string buffer; page_ < header_.pages();) {
-    ASSIGN_OR_RETURN(const std::span<const std::byte> bytes, next(buffer));
-    digest.add(bytes);
-    RETURN_IF_ERROR(after_each_slice());
-  }
-  return digest.finish();
+Result<std::string> TemplateImage::digest() {
+  while (page_ < header_.pages()) RETURN_IF_ERROR(next().status());
+  return digest_.finish();
 }
 
 void read_frames(const Host& host, std::span<const FrameId> frames, std::string& slice) {
@@ -105,17 +82,27 @@ void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) {
   }
 }
 
-std::optional<std::vector<FrameId>> pin_pages(Host& host, const TemplateIdentity& known,
-                                              std::span<const std::byte> pages, Pins& frames) {
+Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
+                       Pins& frames) {
   Reservation unreserved(host.store());
-  std::vector<FrameId> to_fill(pages.size() / kPageBytes);
-  for (size_t i = 0; i < to_fill.size(); ++i) {
-    const std::optional<FrameId> fresh =
-        pin_page(host, known, pages.subspan(i * kPageBytes, kPageBytes), frames, unreserved);
-    if (!fresh) return std::nullopt;
-    to_fill[i] = *fresh;
+  while (frames.size() < known.pages) {
+    Result<std::span<const std::byte>> bytes;
+    host.lock.unlocked([&] { bytes = image.next(); });
+    RETURN_IF_ERROR(bytes.status());
+
+    std::vector<FrameId> to_fill(bytes->size() / kPageBytes);
+    for (size_t i = 0; i < to_fill.size(); ++i) {
+      const std::optional<FrameId> fresh =
+          pin_page(host, known, bytes->subspan(i * kPageBytes, kPageBytes), frames, unreserved);
+      if (!fresh) {
+        frames.drop(frames.size());
+        return host.out_of_memory(fmt::format("template {}", known.name), known.pages);
+      }
+      to_fill[i] = *fresh;
+    }
+    host.lock.unlocked([&] { host.store().arena().copy_in(to_fill, *bytes); });
   }
-  return to_fill;
+  return ok();
 }
 
 Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "agent/host/host.h"
+#include "base/sha256/sha256.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {
@@ -15,7 +16,7 @@ using TemplateHeader = api::TemplatePiece::Header;
 
 Status check_header(const TemplateHeader& header);
 
-// Gives the bytes a slice at a time. Use it without the lock.
+// Gives the bytes a slice at a time, and takes their digest as it goes. Use it without the lock.
 class TemplateImage {
  public:
   static constexpr uint32_t kSlicePages = 256;
@@ -25,15 +26,15 @@ class TemplateImage {
   // `read` is not called for a template that is generated.
   TemplateImage(TemplateHeader header, Reader read);
 
-  const TemplateHeader& header() const { return header_; }
-  // Reads the next slice into `buffer`.
-  Result<std::span<const std::byte>> next(std::string& buffer);
-  // Reads all of it instead. Call it once.
-  Result<std::string> digest(const std::function<Status()>& after_each_slice = ok);
+  Result<std::span<const std::byte>> next();
+  // Reads whatever is left first. Call it once.
+  Result<std::string> digest();
 
  private:
   const TemplateHeader header_;
   const Reader read_;
+  Sha256 digest_;
+  std::string slice_;
   uint32_t page_ = 0;
 };
 
@@ -54,13 +55,11 @@ auto without_lock(Host& host, Work work) REQUIRES(host_lock) {
 // Pins the frame that the host has for each page, or else the zero frame. It yields meanwhile.
 void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) REQUIRES(host_lock);
 
-// Pins a frame for each of the template's next pages. Those of `known` that are here already are
-// used again if their bytes are right: for those that came with a migration, there is only a peer's
-// word. Returns the frame that each page has yet to be copied to, or else the zero frame; or
-// nothing, if the host is full.
-std::optional<std::vector<FrameId>> pin_pages(Host& host, const TemplateIdentity& known,
-                                              std::span<const std::byte> pages, Pins& frames)
-    REQUIRES(host_lock);
+// Pins a frame for each page, in order, and releases the lock for each slice. Frames of `known`
+// that are here already are used again if their bytes are right: for those that came with a
+// migration, there is only a peer's word.
+Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
+                       Pins& frames) REQUIRES(host_lock);
 // Makes those frames a held template, unless it is one already.
 Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames)
     REQUIRES(host_lock);

@@ -29,8 +29,8 @@ class TemplateRecord {
 
   enum class Origin { kCreated, kFetched };
   // Finishes the file, records it, and holds the frames.
-  Status keep(const api::TemplateFile& label, const Pins& frames, TemplateFileWriter& file,
-              Origin origin) REQUIRES(host_lock);
+  Status keep(const api::TemplateFile& label, const Pins& frames, Origin origin)
+      REQUIRES(host_lock);
   // FAILED_PRECONDITION for the fleet's last copy of those bytes, unless `force`.
   Status remove(const std::string& digest, bool force) REQUIRES(host_lock);
   // Repairs the shelf, and reports the copies that it turns out to have lost.

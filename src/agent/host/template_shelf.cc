@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "agent/host/template_import.h"
-
 namespace caravan {
 namespace {
 
@@ -22,15 +20,15 @@ records::Template record_of(const TemplateIdentity& identity) {
 }
 
 Status read_template_in(Host& host, const api::TemplateFile& label, TemplateImage& image,
-                        Pins& frames, TemplateFileWriter* file) {
+                        Pins& frames) {
   // An attempt that must fail would take the guests' last free frames first.
   const TemplateIndex::Entry* const part = host.store().templates().find(identity_of(label));
   const uint64_t room =
       host.store().available() + (part != nullptr ? host.store().frames_of(*part) : 0);
   if (label.frames() > room && !host.hypervisor.vms().empty())
     return host.out_of_memory("template " + label.header().name(), label.frames());
-  return check_digest(import_template(host, image, identity_of(label), frames, file),
-                      label.digest());
+  RETURN_IF_ERROR(import_template(host, image, identity_of(label), frames));
+  return without_lock(host, [&] { return check_digest(image, label.digest()); });
 }
 
 void warn_of_template(Host& host, const std::string& name, const std::string& what) {
@@ -137,10 +135,10 @@ void TemplateShelf::add(const TemplateFile& file) {
     warn_of_template(host_, name_, file.problem);
 }
 
-Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames,
-                            TemplateFileWriter& writer) {
-  ASSIGN_OR_RETURN(const TemplateFile file,
-                   without_lock(host_, [&] { return writer.finish(label, frames); }));
+Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames) {
+  ASSIGN_OR_RETURN(const TemplateFile file, without_lock(host_, [&] {
+                     return write_template_file(folder_, label, host_.store().arena(), frames);
+                   }));
   const TemplateFile before = std::exchange(files_[label.digest()], file);
   // If that one stays, the next agent removes it.
   if (!before.name.empty() && before.name != file.name)
@@ -246,10 +244,8 @@ Status TemplateShelf::write_from_memory() {
   const api::TemplateFile label = plain_label(entry()->identity);
   const std::span<const FrameId> frames = entry()->frames.slots();
   TemplateImage image = template_image_of(host_, frames);
-  RETURN_IF_ERROR(
-      without_lock(host_, [&] { return check_digest(image.digest(), label.digest()); }));
-  TemplateFileWriter writer(folder_, host_.store().arena());
-  RETURN_IF_ERROR(write(label, frames, writer));
+  RETURN_IF_ERROR(without_lock(host_, [&] { return check_digest(image, label.digest()); }));
+  RETURN_IF_ERROR(write(label, frames));
   warn_of_template(host_, name_, "its file is written again, from memory");
   return ok();
 }

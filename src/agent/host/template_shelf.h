@@ -39,8 +39,7 @@ class TemplateShelf {
   std::vector<api::Template> describe_idle_files(bool conflicted) const REQUIRES(host_lock);
 
   void add(const TemplateFile& file) REQUIRES(host_lock);
-  Status write(const api::TemplateFile& label, std::span<const FrameId> frames,
-               TemplateFileWriter& writer) REQUIRES(host_lock);
+  Status write(const api::TemplateFile& label, std::span<const FrameId> frames) REQUIRES(host_lock);
   // Holds the file's bytes in memory. If they are damaged or do not fit, the file says so.
   void load(const std::string& digest) REQUIRES(host_lock);
   // An untagged copy leaves memory, so this fails if it cannot have a file.
@@ -77,7 +76,7 @@ records::Template record_of(const TemplateIdentity& identity);
 
 // Pins a frame for each page of `image`. DATA_LOSS unless it has the digest that `label` gives.
 Status read_template_in(Host& host, const api::TemplateFile& label, TemplateImage& image,
-                        Pins& frames, TemplateFileWriter* file = nullptr) REQUIRES(host_lock);
+                        Pins& frames) REQUIRES(host_lock);
 
 void warn_of_template(Host& host, const std::string& name, const std::string& what)
     REQUIRES(host_lock);

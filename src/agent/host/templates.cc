@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "agent/host/template_import.h"
-
 namespace caravan {
 namespace {
 
@@ -67,29 +65,27 @@ Result<api::Template> Templates::create(const std::function<bool(api::TemplatePi
   if (known.ok()) label.set_digest(known->digest);
   if (known.ok() && known->pages != header.pages()) return template_name_taken(header.name());
 
-  TemplateFileWriter file(folder_, host_.store().arena());
   const Locked locked(host_.lock);
   TemplateImage image = uploaded_image(piece, read);
   Pins frames(host_.store());
-  ASSIGN_OR_RETURN(*label.mutable_digest(),
-                   import_template(host_, image, identity_of(label), frames, &file));
+  RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
+  ASSIGN_OR_RETURN(*label.mutable_digest(), image.digest());
   if (known.ok() && known->digest != label.digest()) return template_name_taken(header.name());
-  return keep(label, frames, file, Origin::kCreated);
+  return keep(label, frames, Origin::kCreated);
 }
 
 Result<api::Template> Templates::import_copy(const api::TemplateFile& label, TemplateImage& image) {
-  TemplateFileWriter file(folder_, host_.store().arena());
   const Locked locked(host_.lock);
   Pins frames(host_.store());
-  RETURN_IF_ERROR(read_template_in(host_, label, image, frames, &file));
-  return keep(label, frames, file, Origin::kFetched);
+  RETURN_IF_ERROR(read_template_in(host_, label, image, frames));
+  return keep(label, frames, Origin::kFetched);
 }
 
 Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins& frames,
-                                      TemplateFileWriter& file, Origin origin) {
+                                      Origin origin) {
   const Turn state(*this, label.header().name());
   const bool is_new = state->provisional = !state->shelf.copy(label.digest());
-  RETURN_IF_ERROR(state->record.keep(label, frames, file, origin));
+  RETURN_IF_ERROR(state->record.keep(label, frames, origin));
   if (!is_new) state->undoable.reset();
   state->only_fetched = is_new && origin == Origin::kFetched;
   return state->shelf.describe(identity_of(label));

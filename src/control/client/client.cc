@@ -5,7 +5,6 @@
 
 #include "base/mutex.h"
 #include "control/client/persons_store.h"
-#include "control/client/read_ahead.h"
 #include "registry/access.h"
 #include "registry/etcd_store.h"
 #include "security/grpc_security.h"
@@ -53,12 +52,6 @@ Result<Client> Client::connect(const Settings& settings) {
   ASSIGN_OR_RETURN(auto store, connect_to_etcd(settings.etcd_urls, security));
   if (security) store = store_for_person(std::move(store), security);
   return Client(std::move(store), std::move(security));
-}
-
-Client Client::reading_ahead(std::vector<KeyRange> ranges) const {
-  Client same(read_ahead(store_, std::move(ranges)), security_);
-  same.channels_ = channels_;
-  return same;
 }
 
 std::string Client::operator_name() const {

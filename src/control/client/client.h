@@ -23,9 +23,6 @@ class Client {
 
   Client(std::shared_ptr<Store> store, Security security);
 
-  // The same, for one who knows what it will read next; see read_ahead.h.
-  Client reading_ahead(std::vector<KeyRange> ranges) const;
-
   Registry& registry() const { return *registry_; }
   Store& store() const { return *store_; }
   const Security& security() const { return security_; }

@@ -4,7 +4,6 @@
 
 #include "base/ids.h"
 #include "control/client/parallel.h"
-#include "registry/listing.h"
 
 namespace caravan {
 namespace {
@@ -25,8 +24,8 @@ api::Host with_figures(const api::Host& known, api::Host figures) {
 
 }  // namespace
 
-api::Host as_published(HostEntry entry) {
-  api::Host host = entry.alive ? std::move(entry.figures) : api::Host();
+api::Host as_published(const HostEntry& entry) {
+  api::Host host = entry.alive ? entry.figures : api::Host();
   host.set_name(entry.record.name());
   host.set_state(!entry.alive     ? api::Host::UNREACHABLE
                  : entry.cordoned ? api::Host::CORDONED
@@ -45,15 +44,10 @@ bool matches(const api::Host& host, const Selector& selector) {
   return has_labels({host.labels().begin(), host.labels().end()}, selector);
 }
 
-Result<std::vector<api::Host>> published_hosts(const Client& client, const HostFilter& filter) {
-  store::Query query;
-  query.mutable_selector()->insert(filter.selector.begin(), filter.selector.end());
-  query.set_with_neighbours(filter.with_neighbours);
-  query.set_limit(filter.limit);
-  ASSIGN_OR_RETURN(std::vector<HostEntry> entries, find_hosts(client.store(), query));
-  std::vector<api::Host> hosts;
-  hosts.reserve(entries.size());
-  for (HostEntry& entry : entries) hosts.push_back(as_published(std::move(entry)));
+Result<std::vector<api::Host>> published_hosts(const Client& client) {
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> entries, client.registry().hosts());
+  std::vector<api::Host> hosts(entries.size());
+  std::ranges::transform(entries, hosts.begin(), as_published);
   return hosts;
 }
 
@@ -67,7 +61,9 @@ api::Host ask_agent(const Client& client, const api::Host& host) {
 }
 
 Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter& filter) {
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client, filter));
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
+  std::erase_if(hosts, [&](const api::Host& host) { return !matches(host, filter.selector); });
+  if (filter.limit > 0 && hosts.size() > filter.limit) hosts.resize(filter.limit);
   if (hosts.size() > kMostHostsAsked && !filter.live) return hosts;
   // A host that is known to be down must not slow every listing by a timeout.
   return map_in_parallel(hosts, [&](const api::Host& host) {

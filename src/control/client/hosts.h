@@ -16,9 +16,8 @@ bool matches(const api::Host& host, const Selector& selector);
 
 struct HostFilter {
   Selector selector;
-  size_t limit = 0;              // The first so many by name. 0 is all.
-  bool live = false;             // Ask the agents, however many there are.
-  bool with_neighbours = false;  // The others of their sites too.
+  size_t limit = 0;   // The first so many by name. 0 is all.
+  bool live = false;  // Ask the agents, however many there are.
 };
 
 // Up to this many agents are asked for their figures. More are listed as they last published them.
@@ -27,9 +26,9 @@ Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter
 Result<api::Host> show_host(const Client& client, const std::string& name);
 
 // A host as it last published itself.
-api::Host as_published(HostEntry entry);
-// The same for all that the filter picks. This asks no agent.
-Result<std::vector<api::Host>> published_hosts(const Client& client, const HostFilter& filter = {});
+api::Host as_published(const HostEntry& entry);
+// The same for every host. This asks no agent.
+Result<std::vector<api::Host>> published_hosts(const Client& client);
 // The same host with its agent's figures of this moment, or UNREACHABLE.
 api::Host ask_agent(const Client& client, const api::Host& host);
 

@@ -5,7 +5,6 @@
 
 #include "registry/generation.h"
 #include "registry/inventory.h"
-#include "registry/listing.h"
 #include "registry/ownership.h"
 
 namespace caravan {
@@ -199,21 +198,29 @@ Result<std::vector<Sighting>> look(const Client& client, const std::vector<recor
   return sightings;
 }
 
-Result<Rosters> rosters_of(const Client& client, const std::set<std::string>& hosts) {
-  constexpr size_t kHostsAtOnce = 200;
-  constexpr size_t kCallsAtOnce = 4;
-  std::vector<std::vector<std::string>> batches;
-  for (const std::string& host : hosts) {
-    if (batches.empty() || batches.back().size() == kHostsAtOnce) batches.emplace_back();
-    batches.back().push_back(host);
+// The VMs that are in no roster are those that are moving, new or lost.
+Result<std::vector<Sighting>> look_in_rosters(const Client& client,
+                                              const std::vector<records::Vm>& records) {
+  ASSIGN_OR_RETURN(auto rosters, client.registry().rosters());
+  std::vector<Sighting> sightings;
+  sightings.reserve(records.size());
+  std::vector<records::Vm> unlisted;
+  for (const records::Vm& record : records) {
+    auto& listed = *rosters[record.host()].mutable_vms();
+    const auto found = std::ranges::find(listed, record.name(), &api::Vm::name);
+    if (found == listed.end()) {
+      unlisted.push_back(record);
+      continue;
+    }
+    found->set_host(record.host());
+    found->set_published(true);
+    sightings.push_back({record, Sighting::Owner::kKnowsIt, std::move(*found)});
   }
-  const auto ask = [&](const auto& some) { return find_rosters(client.store(), some); };
-  Rosters all;
-  for (Result<Rosters>& some : map_in_parallel(batches, ask, kCallsAtOnce)) {
-    RETURN_IF_ERROR(some.status());
-    all.merge(*some);
-  }
-  return all;
+  ASSIGN_OR_RETURN(const std::vector<Sighting> asked, look_for(client, unlisted));
+  const auto first_asked = sightings.insert(sightings.end(), asked.begin(), asked.end());
+  std::ranges::inplace_merge(sightings, first_asked, {},
+                             [](const Sighting& each) { return each.record.name(); });
+  return sightings;
 }
 
 }  // namespace
@@ -223,35 +230,11 @@ Result<std::vector<Sighting>> look_for(const Client& client,
   return look(client, records, /*first_look=*/true);
 }
 
-// The VMs that are in no roster are those that are moving, new or lost.
-Result<std::vector<api::Vm>> survey(const Client& client, const std::vector<records::Vm>& records,
-                                    size_t most_asked) {
-  std::set<std::string> owners;
-  for (const records::Vm& vm : records) owners.insert(vm.host());
-  ASSIGN_OR_RETURN(Rosters rosters,
-                   owners.size() > most_asked ? rosters_of(client, owners) : Rosters());
-  std::vector<api::Vm> vms(records.size());
-  const auto place_of = [&](const std::string& name) {
-    return std::ranges::lower_bound(records, name, {}, &records::Vm::name);
-  };
-  for (auto& [host, roster] : rosters) {
-    for (api::Vm& listed : *roster.mutable_vms()) {
-      const auto record = place_of(listed.name());
-      if (record == records.end() || record->name() != listed.name() || record->host() != host)
-        continue;
-      listed.set_host(host);
-      listed.set_published(true);
-      vms[record - records.begin()].Swap(&listed);
-    }
-  }
-  std::vector<records::Vm> unlisted;
-  for (size_t i = 0; i < records.size(); ++i) {
-    if (!vms[i].published()) unlisted.push_back(records[i]);
-  }
-  ASSIGN_OR_RETURN(std::vector<Sighting> asked, look_for(client, unlisted));
-  for (Sighting& each : asked) vms[place_of(each.record.name()) - records.begin()].Swap(&each.vm);
-  std::erase_if(vms, [](const api::Vm& vm) { return vm.name().empty(); });
-  return vms;
+Result<std::vector<Sighting>> survey(const Client& client, const std::vector<records::Vm>& records,
+                                     size_t most_asked) {
+  std::set<std::string_view> spanned;
+  for (const records::Vm& vm : records) spanned.insert(vm.host());
+  return spanned.size() > most_asked ? look_in_rosters(client, records) : look_for(client, records);
 }
 
 }  // namespace caravan

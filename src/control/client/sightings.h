@@ -26,8 +26,8 @@ Result<std::vector<Sighting>> look_for(const Client& client,
                                        const std::vector<records::Vm>& records);
 // The same for `records` that are in the order of their names. If they have more than `most_asked`
 // owners, those that are at rest are taken as their agents last published them.
-Result<std::vector<api::Vm>> survey(const Client& client, const std::vector<records::Vm>& records,
-                                    size_t most_asked);
+Result<std::vector<Sighting>> survey(const Client& client, const std::vector<records::Vm>& records,
+                                     size_t most_asked);
 
 using NamesByHost = std::map<std::string, AgentClient::Names>;
 

@@ -246,9 +246,9 @@ Status drop_templates_of(const Client& client, const Incarnation& seized, bool f
 
 Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
   if (!order.host.empty()) RETURN_IF_ERROR(client.registry().host(order.host).status());
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client, {order.selector}));
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
   std::erase_if(hosts, [&](const api::Host& host) {
-    return !order.host.empty() && host.name() != order.host;
+    return !matches(host, order.selector) || (!order.host.empty() && host.name() != order.host);
   });
   if (hosts.empty() && !order.selector.empty())
     return error(Code::kNotFound, "no host matches the selector; see `caravan host list`");

@@ -13,7 +13,6 @@
 #include "registry/deletion.h"
 #include "registry/generation.h"
 #include "registry/keys.h"
-#include "registry/listing.h"
 
 namespace caravan {
 namespace {
@@ -265,19 +264,26 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
-  if (!filter.host.empty()) RETURN_IF_ERROR(client.registry().host(filter.host).status());
-  store::Query query;
-  query.set_owner(filter.host);
-  query.mutable_selector()->insert(filter.selector.begin(), filter.selector.end());
-  query.mutable_labels()->insert(filter.labels.begin(), filter.labels.end());
-  query.set_limit(filter.limit);
-  ASSIGN_OR_RETURN(const FoundVms found, find_vms(client.store(), query));
-  ASSIGN_OR_RETURN(Vms vms, survey(client, found.vms, filter.most_asked));
-  for (api::Vm& vm : vms) {
-    if (const auto own = found.labels.find(vm.name()); own != found.labels.end())
-      vm.mutable_labels()->insert(own->second.begin(), own->second.end());
+  Registry& registry = client.registry();
+  const std::string& host = filter.host;
+  if (!host.empty()) RETURN_IF_ERROR(registry.host(host).status());
+  ASSIGN_OR_RETURN(auto records, host.empty() ? registry.vms() : registry.vms_on(host));
+  if (!filter.selector.empty()) {
+    ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
+    std::set<std::string> owners;
+    for (const api::Host& each : hosts) {
+      if (matches(each, filter.selector)) owners.insert(each.name());
+    }
+    std::erase_if(records, [&](const records::Vm& vm) { return !owners.contains(vm.host()); });
   }
-  return vms;
+  if (!filter.labels.empty()) {
+    ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), records));
+    std::erase_if(records, [&](const records::Vm& vm) {
+      return !has_labels(labels.at(vm.name()), filter.labels);
+    });
+  }
+  if (filter.limit > 0 && records.size() > filter.limit) records.resize(filter.limit);
+  return to_vms(client, survey(client, records, filter.most_asked));
 }
 
 Result<Vms> show_vms(const Client& client, const Names& names) {

@@ -30,16 +30,6 @@ Result<Fleet> candidates_for(const Client& client, const DrainOrder& order) {
   return site;
 }
 
-Result<RuleMap> rules_for(const Client& client, const DrainOrder& order) {
-  ASSIGN_OR_RETURN(const std::vector<api::Rule> all,
-                   order.ignore_rules ? std::vector<api::Rule>() : read_rules(client.store()));
-  if (all.empty()) return RuleMap();
-  ASSIGN_OR_RETURN(Fleet hosts, candidates_for(client, order));
-  hosts.try_emplace(order.source);
-  ASSIGN_OR_RETURN(RuleMap rules, read_rule_map(client, hosts));
-  return rules;
-}
-
 Result<std::vector<api::Host>> neighbours_for(const Client& client, const DrainOrder& order,
                                               const api::Census& group,
                                               const std::set<std::string>& left_out) {
@@ -314,7 +304,7 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(order.source));
   RETURN_IF_ERROR(source.get_host().status());  // A silent agent is found out sooner so.
   ASSIGN_OR_RETURN(const api::Census group, source.survey(order.staying));
-  ASSIGN_OR_RETURN(const RuleMap rules, rules_for(client, order));
+  ASSIGN_OR_RETURN(const RuleMap rules, order.ignore_rules ? RuleMap() : read_rule_map(client));
   const Bindings bound = movers_among(rules.on(order.source), request_for(order, ""));
   return place(client, order, group, bound, rules);
 }

@@ -18,30 +18,23 @@ constexpr Duration kLivenessLag = 6s;
 
 }  // namespace
 
-// With rules this reads every VM that has labels, so a large fleet's are read less often.
+// With rules this reads every VM, so a large fleet's are read less often.
 Status FleetView::refresh(const api::Roll& roll) {
   if (Clock::now() >= next_hosts_) RETURN_IF_ERROR(refresh_hosts(roll));
   const Instant began = Clock::now();
   if (began < next_rules_) return ok();
-  ASSIGN_OR_RETURN(rules, read_rule_map(client_, fleet));
+  ASSIGN_OR_RETURN(rules, read_rule_map(client_));
   next_rules_ = began + std::max(kInterval, 20 * (Clock::now() - began));
   return ok();
 }
 
 Status FleetView::refresh_hosts(const api::Roll& roll) {
   const Instant began = Clock::now();
-  ASSIGN_OR_RETURN(Fleet published, read_fleet(client_, selector_of(roll.options())));
+  ASSIGN_OR_RETURN(Fleet published, read_fleet(client_));
   const Duration reading = Clock::now() - began;
   std::set<std::string> gone;
   for (const api::RollHost& member : roll.hosts()) {
-    if (published.contains(member.name())) continue;
-    Result<Fleet> elsewhere = read_neighbourhood(client_, member.name());  // It has a new site.
-    if (absl::IsNotFound(elsewhere.status())) {
-      gone.insert(member.name());
-    } else {
-      RETURN_IF_ERROR(elsewhere.status());
-      published.merge(*elsewhere);
-    }
+    if (!published.contains(member.name())) gone.insert(member.name());
   }
   if (fleet.empty()) {  // An operator may have made or moved VMs a moment ago.
     for (const auto& [name, host] : with_live_figures(client_, published)) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a roll's runner knows of the hosts at its sites. It is only for planning, since each move is
+// What a roll's runner knows of the fleet. It is only for planning, since each move is
 // checked again. One thread uses it.
 
 #include <map>

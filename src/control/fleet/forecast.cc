@@ -10,7 +10,6 @@
 #include "control/client/release.h"
 #include "control/fleet/cordon.h"
 #include "control/fleet/placement.h"
-#include "control/fleet/schedule.h"
 #include "control/fleet/window.h"
 
 namespace caravan {
@@ -33,7 +32,6 @@ struct Site {
   int64_t rank = 0;  // Among those that may have a turn to take.
   uint32_t pending = 0;
   uint32_t under_way = 0;
-  std::shared_ptr<Chains> chains;  // Unless the last turn or ending was of another kind.
 };
 
 std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet) {
@@ -149,17 +147,7 @@ class DryRun {
   // Lets the site with the most left to do begin one host.
   void offer_turn() {
     Site& site = *ready_.extract(ready_.begin()).value().second;
-    const bool must_wait = site.pending == 0 || (site.chains && site.chains->waits_for_a_spare());
-    if (must_wait && site.under_way > 0) return;
-    const std::optional<Turn> turn = site.chains ? site.chains->take_turn() : std::nullopt;
-    if (!turn) return plan_afresh(site);
-    begin(site.roll, *turn, site.fleet, date_ms());
-    begin_step(site, *find_host(site.roll, turn->host));
-    --site.pending;
-    note_change(site);
-  }
-
-  void plan_afresh(Site& site) {
+    if (site.pending == 0 && site.under_way > 0) return;
     const int64_t unavailable = count_unavailable(site.roll);
     api::RollOptions& limits = *site.roll.mutable_options();
     limits.set_max_parallel(unavailable + 1);
@@ -174,8 +162,6 @@ class DryRun {
       if (host.has_lodgers() && host.lodgers().empty() && host.step() <= RollHost::DRAINING)
         name_lodgers(host, names_in(site.groups[host.name()]), all_lodgers(site.roll));
     }
-    site.chains = std::make_shared<Chains>(site.roll, site.fleet, rules_,
-                                           site.surveyed ? &site.groups : nullptr);
     site.pending = count_hosts(site.roll, RollHost::PENDING);
     if (count_unavailable(site.roll) > unavailable) look_over(site);
   }
@@ -303,16 +289,8 @@ class DryRun {
   void note_end(Site& site, const std::string& name, const Status& result) {
     --site.under_way;
     const RollHost& member = *find_host(site.roll, name);
-    const RollHost* const taker = find_host(site.roll, member.destination());
-    if (!result.ok() || member.step() == RollHost::REFILLING ||
-        (taker != nullptr && taker->step() != RollHost::DONE))
-      site.chains.reset();
     end_step(site.roll, site.fleet.at(name), result, date_ms());
-    if (is_under_way(member)) {
-      begin_step(site, member);
-    } else if (site.chains) {
-      site.chains->note_done(site.fleet.at(name), member);
-    }
+    if (is_under_way(member)) begin_step(site, member);
     note_change(site);
   }
 

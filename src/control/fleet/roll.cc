@@ -179,8 +179,6 @@ void end_if_over(Roll& roll, bool may_begin, int64_t now_ms) {
   roll.set_ended_unix_ms(now_ms);
 }
 
-}  // namespace
-
 void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
   RollHost& host = *find_host(roll, turn.host);
   if (turn.kind == Turn::Kind::kRefill) {
@@ -201,6 +199,8 @@ void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
   host.set_cordoned(true);
   host.clear_reason();
 }
+
+}  // namespace
 
 void end_turn(RollHost& host, RollHost::Step step, const std::string& reason, int64_t now_ms) {
   host.set_step(step);

@@ -5,10 +5,8 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "control/client/parallel.h"
 #include "registry/access.h"
 #include "registry/keys.h"
-#include "registry/listing.h"
 
 namespace caravan {
 namespace {
@@ -167,31 +165,7 @@ Result<std::vector<api::Rule>> read_rules(Store& store) {
 }
 
 Result<RuleMap> read_rule_map(const Client& client) {
-  RuleMap map;
-  ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
-  if (rules.empty()) return map;
-  store::Query query;
-  query.set_only_labelled(true);
-  ASSIGN_OR_RETURN(FoundVms found, find_vms(client.store(), query));
-  for (const records::Vm& vm : found.vms)
-    map.add(vm.host(), bindings_of(vm.name(), found.labels[vm.name()], rules));
-  return map;
-}
-
-Result<RuleMap> read_rule_map(const Client& client, const Fleet& hosts) {
-  constexpr size_t kMostReadSingly = 64;
-  if (hosts.size() > kMostReadSingly) return read_rule_map(client);
-  return map_rules(client.store(), [&]() -> Result<std::vector<records::Vm>> {
-    std::vector<std::string> names;
-    for (const auto& [name, host] : hosts) names.push_back(name);
-    std::vector<records::Vm> vms;
-    for (const auto& some :
-         map_in_parallel(names, [&](const auto& name) { return client.registry().vms_on(name); })) {
-      RETURN_IF_ERROR(some.status());
-      vms.insert(vms.end(), some->begin(), some->end());
-    }
-    return vms;
-  });
+  return map_rules(client.store(), [&] { return client.registry().vms(); });
 }
 
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host) {

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "control/client/client.h"
-#include "control/fleet/layout.h"
 #include "control/fleet/lease.h"
 #include "control/fleet/rules.h"
 
@@ -23,10 +22,8 @@ Result<std::vector<api::Rule>> read_rules(Store& store);
 // ones has started its migration, or will read them again, or is refused.
 Status put_in_force(Store& store);
 
-// Of the whole fleet, to plan by. Without rules, each of these costs one small read.
+// Of the whole fleet, to plan by. Without rules, this and the next cost one small read.
 Result<RuleMap> read_rule_map(const Client& client);
-// Of these hosts at least.
-Result<RuleMap> read_rule_map(const Client& client, const Fleet& hosts);
 // Of one host, with the VMs that are on their way to it, and those that it may yet take back.
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host);
 

@@ -364,14 +364,6 @@ class Runner {
 
 }  // namespace
 
-Result<Fleet> read_fleet(const Client& client, bool live) {
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts,
-                   live ? list_hosts(client) : published_hosts(client));
-  Fleet fleet;
-  for (api::Host& host : hosts) fleet[host.name()].Swap(&host);
-  return fleet;
-}
-
 Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
   Store& store = client.store();
   const std::string& id = options.roll.id();

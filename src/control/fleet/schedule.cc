@@ -42,7 +42,6 @@ class Site {
       (host.vms() == 0 && member.is(RollHost::DONE) ? spares_ : occupied_).push_back(member);
     if (!member.is(RollHost::PENDING)) return;
     through_ = false;
-    has_special_hosts_ |= member.progress->failed_attempts() > 0;
     if (member.progress->retry_unix_ms() <= now_ms) {
       due_.push_back(member);
     } else if (host.vms() == 0) {
@@ -75,20 +74,6 @@ class Site {
     note_under_way(true);
     next.turns.push_back(*std::move(turn));
     return true;
-  }
-
-  bool waits_for_a_spare() const {
-    return !has_special_hosts_ && spares_.empty() && !due_.empty() && due_.front().host->vms() > 0;
-  }
-
-  // It keeps only the hosts that are due and the spares up to date.
-  std::optional<Turn> take_turn_in_a_chain() {
-    const std::optional<Option> best = has_special_hosts_ ? std::nullopt : along_a_chain();
-    if (!best || best->cramps) return std::nullopt;
-    due_.erase(std::ranges::find(due_, best->turn.host, &Member::name));
-    std::erase_if(spares_,
-                  [&](const Member& each) { return each.name() == best->turn.destination; });
-    return best->turn;
   }
 
  private:
@@ -221,9 +206,8 @@ class Site {
   std::vector<Member> occupied_;  // The other ready ones.
   std::vector<Member> lodgers_;   // Those whose VMs wait for a refill.
   uint32_t drains_ = 0;
-  bool has_special_hosts_ = false;  // Pending ones that need a survey, or have failed before.
-  bool idle_ = true;                // Nothing is going on that could yield a spare.
-  bool through_ = true;             // No host that answers has yet to have its turn.
+  bool idle_ = true;     // Nothing is going on that could yield a spare.
+  bool through_ = true;  // No host that answers has yet to have its turn.
 };
 
 std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules,
@@ -293,24 +277,6 @@ std::vector<Turn> upcoming_drains(api::Roll roll, const Fleet& fleet, const Rule
   std::erase_if(
       turns, [](const Turn& turn) { return turn.destination.empty() || !turn.lodgers_of.empty(); });
   return turns;
-}
-
-struct Chains::State {
-  Site site;
-};
-
-Chains::Chains(const api::Roll& roll, const Fleet& site, const RuleMap& rules,
-               const Surveys* surveys)
-    : state_(new State{std::move(sites_of(roll, site, rules, 0, surveys).front())}) {}
-
-Chains::~Chains() = default;
-
-bool Chains::waits_for_a_spare() const { return state_->site.waits_for_a_spare(); }
-
-std::optional<Turn> Chains::take_turn() { return state_->site.take_turn_in_a_chain(); }
-
-void Chains::note_done(const api::Host& host, const api::RollHost& progress) {
-  state_->site.add({&host, &progress}, /*receiving=*/false, 0);
 }
 
 }  // namespace caravan

@@ -11,8 +11,6 @@
 // Only a site that cannot go on otherwise doubles two groups up on one host, which makes a spare.
 // When the site is through, one of the two refills the spare that is left over.
 
-#include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -49,26 +47,5 @@ Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules
 // are at most as many as can begin at once.
 std::vector<Turn> upcoming_drains(api::Roll roll, const Fleet& fleet, const RuleMap& rules,
                                   int64_t now_ms);
-
-// Begins a turn that has been given for this roll.
-void begin(api::Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms);
-
-// The turns of one site, for as long as they only follow chains and no step fails. They are those
-// that `next_turns` would give, without its look at every host. All arguments must outlive it.
-class Chains {
- public:
-  Chains(const api::Roll& roll, const Fleet& site, const RuleMap& rules, const Surveys* surveys);
-  ~Chains();
-
-  // Whether hosts are due, and none can go before a step that is under way has ended.
-  bool waits_for_a_spare() const;
-  // Empty if it takes `next_turns` to tell.
-  std::optional<Turn> take_turn();
-  void note_done(const api::Host& host, const api::RollHost& progress);
-
- private:
-  struct State;
-  const std::unique_ptr<State> state_;
-};
 
 }  // namespace caravan

@@ -62,17 +62,6 @@ class Schedule : public testing::Test {
   Surveys surveys_;
 };
 
-// With a look at every host for each turn, this would outlast its timeout.
-TEST_F(Schedule, ForecastsASiteOfThirtyThousandHosts) {
-  std::vector<uint32_t> vms(30'000, 15);
-  std::fill_n(vms.begin(), 20, 0);
-  set_hosts(vms);
-  const api::RollForecast plan = play(20);
-  EXPECT_EQ(plan.hosts_serviced(), vms.size());
-  EXPECT_EQ(moves_of(plan).size(), vms.size() - 20);
-  EXPECT_EQ(plan.vms_moved_again(), 0);
-}
-
 TEST_F(Schedule, BeginsOnlySoManyHostsInOneStep) {
   set_hosts(std::vector<uint32_t>(3000, 0));
   options_.set_max_parallel(3000);

@@ -5,9 +5,8 @@
 
 namespace caravan {
 
-Result<Fleet> read_fleet(const Client& client, const Selector& selector) {
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts,
-                   published_hosts(client, {.selector = selector, .with_neighbours = true}));
+Result<Fleet> read_fleet(const Client& client) {
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
   Fleet fleet;
   for (api::Host& host : hosts) fleet[host.name()].Swap(&host);
   return fleet;
@@ -16,8 +15,7 @@ Result<Fleet> read_fleet(const Client& client, const Selector& selector) {
 Result<Fleet> read_neighbourhood(const Client& client, const std::string& host) {
   ASSIGN_OR_RETURN(const HostEntry entry, client.registry().host(host));
   const api::Host self = as_published(entry);
-  const Selector site = site_of(self).empty() ? Selector() : Selector{{"site", site_of(self)}};
-  ASSIGN_OR_RETURN(Fleet fleet, read_fleet(client, site));
+  ASSIGN_OR_RETURN(Fleet fleet, read_fleet(client));
   const Neighbourhoods sites(fleet | std::views::values);
   std::erase_if(fleet, [&](const auto& other) { return sites.of(other.second) != sites.of(self); });
   return fleet;

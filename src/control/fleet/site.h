@@ -1,6 +1,6 @@
 #pragma once
 
-// Reads what a plan needs to know of some sites: their hosts, and surveys of those hosts' VMs.
+// Reads what a plan needs to know of the fleet: its hosts, and surveys of those hosts' VMs.
 
 #include <string>
 #include <vector>
@@ -11,9 +11,9 @@
 
 namespace caravan {
 
-// The hosts that the selector picks, and their neighbours, as they last published themselves.
-Result<Fleet> read_fleet(const Client& client, const Selector& selector = {});
-// The same for one host.
+// All hosts, as they last published themselves.
+Result<Fleet> read_fleet(const Client& client);
+// The same for one host and its neighbours.
 Result<Fleet> read_neighbourhood(const Client& client, const std::string& host);
 
 // With their agents' figures of this moment, unless there are too many to ask.

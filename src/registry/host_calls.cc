@@ -73,7 +73,7 @@ class Call {
       case Request::kFindTemplate:
         return give(registry_.find_template(request.find_template()));
       case Request::kHoldersOf:
-        return give(registry_.holders_of(request.holders_of(), host));
+        return give(registry_.holders_of(request.holders_of()));
       case Request::kOwnTemplates:
         return give(registry_.templates_held_by(host));
 

@@ -5,13 +5,12 @@
 namespace caravan {
 namespace {
 
-constexpr size_t kPageKeys = 2000;
 constexpr size_t kBundle = 32;
 constexpr size_t kMostRanges = 2000;  // In one transaction.
 
 Transaction page_of(const std::vector<KeyRange>& ranges, Revision revision) {
   Transaction page;
-  for (const KeyRange& range : ranges) page.reads.push_back({range, kPageKeys, revision});
+  for (const KeyRange& range : ranges) page.reads.push_back({range, Store::kPageKeys, revision});
   if (page.reads.size() <= kBundle) return page;
 
   std::vector<Transaction> parts;

@@ -133,6 +133,7 @@ class Store {
 
   // Each of these reads whole ranges, a page at a time, at one revision. Only `glance` can be
   // stale.
+  static constexpr size_t kPageKeys = 2000;
   Result<Snapshot> read(const std::vector<KeyRange>& ranges);
   Result<Snapshot> read_at(Revision revision, const std::vector<KeyRange>& ranges);
   Result<Snapshot> glance(const std::vector<KeyRange>& ranges);

@@ -52,6 +52,23 @@ Status check_header(const TemplateHeader& header) {
 TemplateImage::TemplateImage(TemplateHeader header, Reader read)
     : header_(std::move(header)), read_(std::move(read)) {}
 
+Result<std::span<const std::byte>> TemplateImage::next() {
+  slice_.resize(std::min<uint64_t>(kSlicePages, header_.pages() - page_) * kPageBytes);
+  if (header_.has_generated()) {
+    generate(header_.generated(), page_, slice_);
+  } else {
+    RETURN_IF_ERROR(read_(page_, slice_));
+  }
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(slice_));
+  if (bytes.empty() || bytes.size() % kPageBytes != 0 ||
+      page_ + bytes.size() / kPageBytes > header_.pages()) {
+    return invalid("a template's bytes must come in whole pages, {} in all", header_.pages());
+  }
+  digest_.add(bytes);
+  page_ += bytes.size() / kPageBytes;
+  return bytes;
+}
+
 Result<std::string> TemplateImage::digest() {
   while (page_ < header_.pages()) RETURN_IF_ERROR(next().status());
   return digest_.finish();

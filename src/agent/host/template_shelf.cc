@@ -257,7 +257,7 @@ Status TemplateShelf::read_through(const std::string& digest,
   Status read = without_lock(host_, [&] {
     return file.state == State::kSound && file.label.header().has_generated()
                ? glance_at_template_file(folder_, file)
-               : check_template_file(host_.platform, folder_, file, progress);
+               : check_template_file(folder_, file, progress);
   });
   if (!read.ok() && on_disk(digest)) files_.at(digest).state = State::kUnchecked;
   return read;

@@ -1,8 +1,6 @@
 """Measurements of the whole fleet, from the operator's machine."""
 
-import os
 import re
-import subprocess
 import time
 from collections import Counter
 

@@ -41,7 +41,7 @@ Result<CertsFlags> sort_out(CertsFlags flags, const CLI::App& command) {
   std::optional<Role> role;
   auto next = words.begin();
   for (const CLI::Option* const option : command.parse_order()) {
-    for (const Role each : kNamedRoles) {
+    for (const Role each : {Role::kHost, Role::kOperator, Role::kViewer}) {
       if (option->check_lname(std::string(name_of(each)))) role = each;
     }
     if (option->check_lname("etcd-address")) role = Role::kEtcd;

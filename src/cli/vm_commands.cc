@@ -348,8 +348,6 @@ void add_vm_commands(Program& program) {
   // only cut off runs the VM until it learns of that. Turn it on if the host will be away for long.
   // See journal/bug-deletion-outlives-its-signer.md.
   deletion.add_flag("--force", flags.force, "Remove the record of a VM whose host does not answer");
-  add_console_command(program, group);
-  add_power_commands(program, group);
   add_revive_and_discard(program, group);
 }
 

@@ -2,7 +2,6 @@
 
 #include <atomic>
 
-#include "proto/store.pb.h"
 #include "registry/keys.h"
 
 namespace caravan {
@@ -16,10 +15,6 @@ class PersonsStore final : public Store {
   Result<Reply> transact(const Transaction& transaction) override {
     RETURN_IF_ERROR(keep_up());
     return etcd_->transact(transaction);
-  }
-  Result<store::Page> list(const store::Query& query) override {
-    RETURN_IF_ERROR(keep_up());
-    return etcd_->list(query);
   }
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override { return etcd_->grant_lease(ttl); }
   Result<bool> renew_lease(LeaseId lease) override { return etcd_->renew_lease(lease); }

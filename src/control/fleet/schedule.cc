@@ -221,8 +221,7 @@ std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const Rule
   std::set<std::string> receiving;
   for (const RollHost& member : roll.hosts()) {
     members[member.name()] = &member;
-    if (member.step() != RollHost::DRAINING) continue;
-    for (const std::string& name : destinations_of(member)) receiving.insert(name);
+    if (member.step() == RollHost::DRAINING) receiving.insert(member.destination());
   }
   const Neighbourhoods neighbourhoods(fleet | std::views::values);
   std::map<Neighbourhoods::Key, size_t> numbers;

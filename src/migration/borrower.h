@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "migration/brake.h"
@@ -10,7 +10,6 @@
 #include "migration/participant.h"
 #include "migration/policy/credit.h"
 #include "migration/pulse.h"
-#include "migration/rota.h"
 #include "migration/transfer/page_readers.h"
 #include "migration/waits.h"
 
@@ -92,7 +91,7 @@ class Borrower {
   void retell_waits(GuestIndex guest) { guests_[guest].waits.retell(); }
 
   // On every tick, for a guest that has been handed over.
-  void check_life(GuestIndex guest, Instant now);
+  void check_life(GuestIndex guest);
   Pulse& pulse(GuestIndex guest) { return guests_[guest].pulse; }
   const Pulse& pulse(GuestIndex guest) const { return guests_[guest].pulse; }
 
@@ -112,7 +111,6 @@ class Borrower {
     bool last = false;
     bool repeat = false;
     std::optional<Instant> due_at;  // While it is in line.
-    Instant turn_at{};
     std::unique_ptr<Vm::Stop> stop;
     Instant stop_asked_at = kNever;  // Until its pages have been copied.
     uint64_t checkpoints_taken = 0;
@@ -120,8 +118,6 @@ class Borrower {
     // The guest's count of pages dirtied, at its last checkpoint and at the last acknowledged one.
     uint64_t dirtied_at_checkpoint = 0;
     uint64_t dirtied_at_acknowledgement = 0;
-    uint64_t debt = 0;    // Its part of `debt_`.
-    bool slowed = false;  // And of `slowed_`.
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     std::vector<PageNumber> rolled_back;
@@ -144,16 +140,13 @@ class Borrower {
 
   bool pack_checkpoints(Message& message);
   bool pack_padding(Message& message);
-  void queue_if_due(GuestIndex guest, Instant now);
-  bool needs_checkpoint(GuestIndex guest, Instant now) const;
+  void queue_if_due(GuestIndex guest);
+  bool needs_checkpoint(GuestIndex guest) const;
   void end_pause(GuestIndex guest);
   void follow_clock(const wire::Heartbeat& heartbeat);
   void settle_replies(GuestIndex guest);
-  void watch_clients(GuestIndex guest) { watch_clients(guest, destination_.now()); }
-  void watch_clients(GuestIndex guest, Instant now);
-  void poll();
-  void begin_polling();
-  void count_debt(Guest& state, uint64_t debt, bool slowed);
+  void watch_clients(GuestIndex guest);
+  void set_polled(bool polled);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
   void describe_parts(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint) const;
@@ -168,12 +161,7 @@ class Borrower {
   const uint64_t audit_seed_;
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
-  std::vector<GuestIndex> unheard_of_;             // Those of them that have no `known_by` yet.
-  std::set<std::pair<Instant, GuestIndex>> line_;  // By `turn_at`.
-  Rota polling_;
-  std::vector<GuestIndex> polled_;  // They need not ring, since the lane is about to look at them.
-  Rota crediting_;
-  std::vector<GuestIndex> to_credit_;  // Lent or acknowledged since the credit was last shared.
+  std::list<GuestIndex> line_;
 
   std::optional<Duration> clock_offset_;  // This clock less the source's.
   Instant heartbeat_sent_at_ = kNever;    // The source's last.
@@ -184,7 +172,6 @@ class Borrower {
   bool has_idled_ = true;  // Since the last tick.
   uint32_t checkpoint_pages_ = 0;
   policy::Credit credit_{max_stall_};
-  uint64_t debt_ = 0;  // As of the last look at each guest.
   uint32_t slowed_ = 0;
   Duration paused_for_{};
   int64_t pauses_ = 0;

@@ -71,11 +71,6 @@ Status Destination::on_last_receipt(const wire::Applied& applied) {
   return ok();
 }
 
-Landed Destination::land_frames(const Message& message) {
-  Lander* const lander = lander_;
-  return lander != nullptr ? lander->land(message.header.frames(), message.payload) : Landed::kNo;
-}
-
 Status Destination::on_offer(const wire::Offer& offer) {
   Status valid = Receiver::validate(offer, host());
   if (valid.ok() && !offer.dry_run() && ticket_.refusal.empty() &&
@@ -89,7 +84,6 @@ Status Destination::on_offer(const wire::Offer& offer) {
   }
   table_entries_ = Receiver::table_entries(offer);
   importer_.emplace(*this, protocol_, offer);
-  lander_ = &importer_->lander();
   offered_at_ = now();
   wake(Duty::kWork);
   return ok();
@@ -325,7 +319,7 @@ void Destination::carry_out(Pause pause) {
   Vm& vm = *group()[pause.guest];
   if (vm.is<copy_state::InDoubt>()) vm.become(copy_state::Arriving{});
   hold_still(pause.guest);
-  borrower_->abandon(pause.guest);
+  borrower_->end(pause.guest);
   stopping_.insert(pause.guest);
 }
 

@@ -16,15 +16,12 @@ Participant::~Participant() {
 
 bool Participant::produce(Lane lane, Message& message) {
   if (!link_up_) return false;
-  // Digests take turns with checkpoints, which replies wait for. A turn grows with their
-  // messages, or a crowd's audit would last for hundreds of those.
+  // Digests take turns with checkpoints, which replies wait for.
   constexpr size_t kTurnBytes = 2048;
-  if (lane == Lane::kBulk && !bulk_.empty() &&
-      digest_bytes_ >= std::max(kTurnBytes, checkpoints_turn_bytes_ / 8)) {
+  if (lane == Lane::kBulk && !bulk_.empty() && digest_bytes_ >= kTurnBytes) {
     digest_bytes_ = 0;
     message.clear();
     if (produce_more(lane, message)) {
-      checkpoints_turn_bytes_ = message.wire_bytes();
       bytes_sent_ += message.wire_bytes();
       return true;
     }
@@ -40,18 +37,6 @@ bool Participant::produce(Lane lane, Message& message) {
   }
   bytes_sent_ += message.wire_bytes();
   return true;
-}
-
-bool Participant::produce_queued(Message& message) {
-  if (!pack_queued(message)) return false;
-  bytes_sent_ += message.wire_bytes();
-  return true;
-}
-
-Landed Participant::land(const Message& message) {
-  const Landed landed = message.header.has_frames() ? land_frames(message) : Landed::kNo;
-  if (landed != Landed::kNo) bytes_received_ += message.wire_bytes();
-  return landed;
 }
 
 bool Participant::produce_brief(Message& message) {
@@ -139,8 +124,7 @@ void Participant::link_failed(const Status& why) {
   if (!std::exchange(link_up_, false)) return;
   tell(
       protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer(), message_of(why))),
-                         /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_,
-                         protocol::Verdict::kAborted, heard_at_});
+                         /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_});
   wake(Duty::kAttend);
 }
 
@@ -182,7 +166,6 @@ void Participant::enlist(std::shared_ptr<Vm> vm) {
   vm->metadata().route = route_of(terms().source, terms().destination);
   vm->metadata().migration = id_;
   vm->metadata().attempt = 0;
-  indexes_[vm.get()] = static_cast<GuestIndex>(group_.size());
   group_.push_back(std::move(vm));
 }
 
@@ -190,6 +173,10 @@ void Participant::dismiss(Vm& vm) {
   if (vm.observer == this) vm.leave_migration();
 }
 
-GuestIndex Participant::index_of(const Vm& vm) const { return indexes_.at(&vm); }
+GuestIndex Participant::index_of(const Vm& vm) const {
+  const auto found = std::ranges::find(group_, &vm, &std::shared_ptr<Vm>::get);
+  CHECK(found != group_.end());
+  return static_cast<GuestIndex>(found - group_.begin());
+}
 
 }  // namespace caravan

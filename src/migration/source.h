@@ -23,7 +23,6 @@ class Source final : public Participant {
     api::MigrationOptions options;
     uint64_t seed = 0;
     uint64_t destination_incarnation = 0;
-    policy::PlannerMaker make_planner = policy::make_wave_planner;
   };
 
   Source(Hypervisor& host, const Order& order, const Group& group, Wake wake);
@@ -66,13 +65,9 @@ class Source final : public Participant {
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
-  bool pack_queued(Message& message) override { return exporter_.produce_queued(message); }
   void on_tick(wire::Heartbeat& heartbeat) override;
   // Its dial may have been under way since before the wait for a link ended.
-  void on_new_link() override {
-    link_up_ = protocol_.suspended();
-    exporter_.drop_queued();
-  }
+  void on_new_link() override { link_up_ = protocol_.suspended(); }
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
 

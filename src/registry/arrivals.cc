@@ -3,7 +3,6 @@
 
 #include <set>
 
-#include "base/batches.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/ownership.h"
@@ -59,13 +58,10 @@ std::string list_of(std::span<const std::string> arrivals, bool by_source) {
   return list.SerializeAsString();
 }
 
-Status write_each(Store& store, const Incarnation& self, std::span<const Transaction> parts) {
-  for (const auto some : batches_of(parts, kMaxGroup)) {
-    Transaction batch{.conditions = {is_current(self)}};
-    batch.add_parts({some.begin(), some.end()});
-    RETURN_IF_ERROR(store.transact(batch).status());
-  }
-  return ok();
+Status write_each(Store& store, const Incarnation& self, std::vector<Transaction> parts) {
+  Transaction all{.conditions = {is_current(self)}};
+  all.add_parts(std::move(parts));
+  return store.transact(all).status();
 }
 
 }  // namespace
@@ -148,7 +144,7 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
     if (to_mark.contains(vm.name()))
       parts.back().writes.push_back({keys::reclaimed(move.status().id(), vm.name()), ""});
   }
-  RETURN_IF_ERROR(write_each(*store_, self, parts));
+  RETURN_IF_ERROR(write_each(*store_, self, std::move(parts)));
 
   ASSIGN_OR_RETURN(const Snapshot owned,
                    read_as(*store_, self,
@@ -165,7 +161,7 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
     const std::string key = keys::reclaimed(move.status().id(), vm.name());
     if (to_mark.contains(vm.name()) && !owned.has(key)) marks.push_back({.writes = {{key, ""}}});
   }
-  RETURN_IF_ERROR(write_each(*store_, self, marks));
+  RETURN_IF_ERROR(write_each(*store_, self, std::move(marks)));
   return returned;
 }
 

@@ -99,7 +99,7 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
   const std::vector<records::Vm> vms(record.vms().begin(), record.vms().end());
   RETURN_IF_ERROR(check_name("migration", id));
   RETURN_IF_ERROR(check_name("host", destination));
-  RETURN_IF_ERROR(check_group(source.host, vms, kMaxMigrating));
+  RETURN_IF_ERROR(check_group(source.host, vms));
   if (record.status().source() != source.host || destination == source.host) {
     return invalid("a migration must go from host '{}' to another", source.host);
   }

@@ -12,7 +12,6 @@
 #include "base/process.h"
 #include "base/units.h"
 #include "hypervisor/simulated/scenario/step_clock.h"
-#include "outcomes/costs.h"
 #include "sim/client.h"
 #include "sim/commands.h"
 
@@ -44,7 +43,6 @@ class Trial {
                .queues = true,
                .largest_packet = drain.weather.largest_packet};
     impose(drain.weather.rates);
-    if (drain.centre) world_.etcd.latency = *drain.centre / 2;
   }
 
   Result<Figures> run();
@@ -75,7 +73,6 @@ class Trial {
   void follow(const Move& move);
   void impose(const Weather::Rates& rates);
   void follow_weather();
-  Status take_source_away(const Move& move, const api::Migration& last);
   double least_work_kept(Duration time) const;
 
   const Drain& drain_;
@@ -86,8 +83,6 @@ class Trial {
   Wire& back_ = world_.network.wire(destination_.name(), source_.name());
   std::deque<Guest> guests_;
   Names staying_;
-  std::optional<Costs> costs_;
-  std::optional<api::Migration> first_forecast_;
   Figures figures_;
   bool over_ = false;
 };
@@ -183,16 +178,8 @@ void Trial::follow(const Move& move) {
     if (guest.life.move == &move) guest.member = &move.member(guest.life.spec.name);
   }
   const Time began = world_.scheduler.now();
-  const bool has_deadline = drain_.options.has_deadline();
-  const Time end =
-      began + (has_deadline ? Duration(drain_.options.deadline().within_ms() * 1ms) : drain_.limit);
-  for (Time last = began; !move.ending && last < end;) {
-    world_.scheduler.sleep(
-        std::min(std::clamp<Duration>((last - began) / 500, 2ms, 50ms), end - last));
-    if (has_deadline && !first_forecast_) {
-      const api::Migration status = move.outbounds().at(0)->status();
-      if (status.vms_in_time_size() + status.vms_late_size() > 0) first_forecast_ = status;
-    }
+  for (Time last = began; !move.ending && last - began < drain_.limit;) {
+    world_.scheduler.sleep(std::clamp<Duration>((last - began) / 500, 2ms, 50ms));
     const Duration passed = world_.scheduler.now() - std::exchange(last, world_.scheduler.now());
     for (Guest& guest : guests_) watch(guest, passed);
     const size_t lent = source_.copies([](const Copy& c) { return c.is(Standing::kLent); }).size();
@@ -228,42 +215,6 @@ double Trial::least_work_kept(Duration time) const {
   return least;
 }
 
-Status Trial::take_source_away(const Move& move, const api::Migration& last) {
-  source_.crash();
-  world_.scheduler.sleep(kSilenceLimit + 10 * drain_.centre.value_or(0s));
-  const api::Migration forecast = first_forecast_.value_or(last);
-  Figures::Rescue& rescue =
-      figures_.rescue.emplace(Figures::Rescue{.vms = last.vms_size(),
-                                              .rounds = static_cast<int>(move.rounds().size()),
-                                              .forecast_s = forecast.seconds(),
-                                              .called_in_time = forecast.vms_in_time_size()});
-  std::set<FrameId> frames;
-  for (const Move::Member& member : move.members) {
-    const std::string& name = member.life->spec.name;
-    const Copy* const copy = member.life->copy_that_is(Standing::kResident);
-    const int64_t priority = drain_.options.deadline().priorities().at(name);
-    if (copy != nullptr && &copy->machine() == &destination_ && copy->may_execute()) {
-      ++rescue.saved;
-      frames.insert(member.frames.begin(), member.frames.end());
-      rescue.lowest_priority_saved =
-          std::min(priority, rescue.lowest_priority_saved.value_or(priority));
-      world_.oracle.compare_memory(*member.life, *copy);
-      continue;
-    }
-    rescue.highest_priority_lost =
-        std::max(priority, rescue.highest_priority_lost.value_or(priority));
-    rescue.called_in_time_and_lost += std::ranges::count(forecast.vms_in_time(), name);
-    rescue.reported_and_lost += std::ranges::count(last.committed_vms(), name);
-  }
-  frames.erase(kZeroFrame);
-  const uint64_t bytes = frames.size() * kPageBytes;
-  const Duration useful =
-      drain_.weather.floor(static_cast<double>(bytes - std::min(bytes, last.linked_bytes())));
-  rescue.useful_share = to_milliseconds(useful) / drain_.options.deadline().within_ms();
-  const std::string change = move.find_change_of_structure(destination_);
-  return change.empty() ? ok() : error(Code::kInternal, "{}", change);
-}
-
 Result<Figures> Trial::run() {
   RETURN_IF_ERROR(populate());
   for (Guest& guest : guests_) {
@@ -281,7 +232,6 @@ Result<Figures> Trial::run() {
   world_.scheduler.spawn([this] { follow_weather(); });
   ASSIGN_OR_RETURN(const Move* const move,
                    migrate(source_, destination_, staying_, drain_.options, /*drain=*/true));
-  costs_.emplace(source_, destination_, *move);
   follow(*move);
   figures_.ended = move->ending.has_value();
   figures_.work_kept = least_work_kept(world_.scheduler.now() - began);
@@ -311,20 +261,9 @@ Result<Figures> Trial::run() {
   figures_.seconds = status.seconds();
   figures_.over_floor = status.seconds() / to_seconds(floor);
   figures_.reported_stall_ms = status.stall_ms().max();
-  figures_.stall_rightly_unknown = world_.standstill.stall_is_rightly_unknown(*move, status);
   figures_.bytes_there = status.wire_bytes();
   figures_.bytes_back = status.reverse_wire_bytes();
-  if (drain_.options.has_deadline()) RETURN_IF_ERROR(take_source_away(*move, status));
   return figures_;
-}
-
-std::string describe(const Figures::Rescue& rescue) {
-  return fmt::format(
-      "; {} of {} VMs saved in {} rounds, with {:.1f}% of what the link could carry; {} were "
-      "called "
-      "in time after {:.2f} s, and {} of those lost",
-      rescue.saved, rescue.vms, rescue.rounds, 100 * rescue.useful_share, rescue.called_in_time,
-      rescue.forecast_s, rescue.called_in_time_and_lost);
 }
 
 // What a drain's process leaves in shared memory.
@@ -349,20 +288,6 @@ struct Report {
 }
 
 }  // namespace
-
-void set_deadline(Drain& drain, Duration deadline,
-                  const std::map<std::string, int64_t>& priorities) {
-  drain.options.set_commit_each(true);
-  drain.options.mutable_deadline()->set_within_ms(deadline / 1ms);
-  for (const GuestSet& set : drain.scenario.sets) {
-    for (uint32_t index = 0; index < set.count; ++index) {
-      const std::string vm = set.guest_name(index);
-      const auto given = priorities.find(priorities.contains(vm) ? vm : set.name);
-      (*drain.options.mutable_deadline()->mutable_priorities())[vm] =
-          given == priorities.end() ? 0 : given->second;
-    }
-  }
-}
 
 uint64_t most_bytes(const Scenario& scenario) {
   uint64_t pages = 0;
@@ -392,11 +317,11 @@ std::string Figures::to_string() const {
   return fmt::format(
       "{} in {:.2f} s, {:.3f} times the floor; stall {:.1f} ms at worst, {:.1f} median, {:.1f} "
       "reported; work kept "
-      "{:.1f}%; {:.1f} VM-seconds on loan; {} there, {} back{}{}{}",
+      "{:.1f}%; {:.1f} VM-seconds on loan; {} there, {} back{}{}",
       (ended ? "" : "still ") + api::Migration::State_Name(state), seconds, over_floor,
       worst_stall_ms, median_stall_ms, reported_stall_ms, 100 * work_kept, guest_seconds_on_loan,
-      format_bytes(bytes_there), format_bytes(bytes_back), reason.empty() ? "" : "; ", reason.str(),
-      rescue ? describe(*rescue) : "");
+      format_bytes(bytes_there), format_bytes(bytes_back), reason.empty() ? "" : "; ",
+      reason.str());
 }
 
 }  // namespace caravan::sim

@@ -3,12 +3,10 @@
 // Runs one drain in simulated time, and gives the figures that `caravan bench` gives for a real
 // one. Agents and guests are the real code, and the oracle watches as it does any seed.
 //
-// Computing takes only the time that costs.h charges for each guest, and of TCP there are only its
-// queues: no loss, no slow start, no window. So these figures judge the policy, and say nothing of
-// the transport.
+// Computing takes no time here, and of TCP there are only its queues: no loss, no slow start, no
+// window. So these figures judge the policy, and say nothing of the transport or of speed.
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -31,7 +29,6 @@ struct Drain {
   Weather weather;
   api::MigrationOptions options;
   Clients clients;
-  std::optional<Duration> centre;  // The round trip to the registry, if it is far away.
   // What the source has free as the drain begins, if that is less than the scenario leaves it.
   std::optional<uint64_t> source_free_bytes;
   uint64_t seed = 1;         // For the timing of threads and clients.
@@ -50,8 +47,7 @@ struct Figures {
   // A guest's stall is the longest that its client waited for a reply.
   double worst_stall_ms = 0;
   double median_stall_ms = 0;
-  double reported_stall_ms = 0;        // The migration's own `stall_ms.max`.
-  bool stall_rightly_unknown = false;  // It gives none, since a cut has swallowed the word.
+  double reported_stall_ms = 0;  // The migration's own `stall_ms.max`.
   // The longest stop, which is a client's wait up to the moment when its guest serves at home
   // again.
   double stop_ms = 0;
@@ -63,28 +59,8 @@ struct Figures {
   uint64_t bytes_there = 0;
   uint64_t bytes_back = 0;
 
-  // With a deadline, at which the source is killed.
-  struct Rescue {
-    int vms = 0;
-    int saved = 0;
-    int rounds = 0;
-    double forecast_s = 0;  // When it first said which VMs would be in time.
-    int called_in_time = 0;
-    int called_in_time_and_lost = 0;
-    int reported_and_lost = 0;
-    std::optional<int64_t> highest_priority_lost;
-    std::optional<int64_t> lowest_priority_saved;
-    // The saved VMs' footprint at the start, over what the link could carry by the deadline.
-    double useful_share = 0;
-  };
-  std::optional<Rescue> rescue;
-
   std::string to_string() const;
 };
-
-// Each of `priorities` is for a VM, or for all of a set.
-void set_deadline(Drain& drain, Duration deadline,
-                  const std::map<std::string, int64_t>& priorities = {});
 
 // What its templates and guests take once nothing is shared any more.
 uint64_t most_bytes(const Scenario& scenario);

@@ -24,9 +24,6 @@ struct Flags {
   std::string mode;
   std::string bandwidth;
   std::string timeout;
-  std::string deadline;
-  std::map<std::string, int64_t> priorities;
-  std::string centre;
   std::string limit = "10m";
   std::string think_time = "5ms";
   size_t largest_packet = SIZE_MAX;
@@ -95,13 +92,6 @@ Result<Drain> describe(const Flags& flags) {
   ASSIGN_OR_RETURN(const auto mode, parse_mode(flags.mode));
   drain.options.set_mode(mode);
   drain.options.set_commit_each(flags.commit_each);
-  if (!flags.deadline.empty()) {
-    ASSIGN_OR_RETURN(const Duration deadline, parse_duration(flags.deadline));
-    set_deadline(drain, deadline, flags.priorities);
-  }
-  if (!flags.centre.empty()) {
-    ASSIGN_OR_RETURN(drain.centre, parse_duration(flags.centre));
-  }
   ASSIGN_OR_RETURN(const Duration max_stall, parse_duration(flags.max_stall));
   drain.options.set_max_stall_us(max_stall / 1us);
   if (!flags.source_free.empty()) {
@@ -121,11 +111,11 @@ Status run_one(const Drain& drain) {
 
 Status run_range(const Flags& flags) {
   if (flags.mode.empty() && !flags.trace) {
-    const Survey survey = survey_range(draw_any, flags.seed, flags.draws, flags.jobs);
+    const Survey survey = survey_range(flags.seed, flags.draws, flags.jobs);
     fmt::print("{}", survey.to_string());
     return survey.failures.empty() ? ok() : error(Code::kInternal, "some draws failed");
   }
-  ASSIGN_OR_RETURN(Draw draw, draw_any(flags.seed));
+  ASSIGN_OR_RETURN(Draw draw, draw_drain(flags.seed));
   ASSIGN_OR_RETURN(const auto mode, parse_mode(flags.mode));
   draw.drain.options.set_mode(mode);
   draw.drain.trace = flags.trace;
@@ -177,10 +167,6 @@ int main(int argc, char** argv) {
   app.add_option("--largest-packet", flags.largest_packet, "The path drops larger ones");
   app.add_option("--bandwidth", flags.bandwidth, "The drain's own limit, such as 10mbit");
   app.add_option("--timeout", flags.timeout, "The drain's own time limit");
-  app.add_option("--deadline", flags.deadline,
-                 "The drain's deadline, at which its source is killed");
-  app.add_option("--priority", flags.priorities, "Of a VM or a set, such as db=10")->delimiter('=');
-  app.add_option("--centre", flags.centre, "The round trip to the registry");
   app.add_option("--limit", flags.limit, "How long to watch a drain that does not end");
   app.add_option("--think", flags.think_time, "The clients' pause between requests, or none");
   app.add_option("--max-stall", flags.max_stall, "The stall budget");

@@ -89,7 +89,7 @@ std::vector<Complaint> judge(const Drain& drain, const Figures& figures) {
     complaints.push_back({kind, fmt::format("{:.0f} ms reported, {:.0f} seen", reported, seen)});
   };
   if (const double seen = figures.stop_with_memory_ms;
-      !figures.stall_rightly_unknown && reported < seen - stall_tolerance_ms(drain, seen))
+      reported < seen - stall_tolerance_ms(drain, seen))
     misreported(Kind::kStallUnderstated, seen);
   // A client misses as much of a stop as it thinks for. The figure may include a short time in
   // which the destination still held the client.

@@ -24,7 +24,12 @@ class MemoryFolder final : public Folder {
     return ok();
   }
 
-  std::unique_ptr<Draft> draft() override { return std::make_unique<MemoryDraft>(*this); }
+  Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override {
+    RETURN_IF_ERROR(check_writable());
+    const std::span contents = files[file] = std::vector<std::byte>(size);
+    for (const auto& [offset, bytes] : extents) std::ranges::copy(bytes, &contents[offset]);
+    return ok();
+  }
 
   Status rename(const std::string& from, const std::string& to) override {
     RETURN_IF_ERROR(check_writable());
@@ -42,30 +47,6 @@ class MemoryFolder final : public Folder {
   bool read_only = false;
 
  private:
-  class MemoryDraft final : public Draft {
-   public:
-    explicit MemoryDraft(MemoryFolder& folder) : folder_(folder) {}
-
-    Status add(std::span<const Extent> extents) override {
-      for (const auto& [offset, bytes] : extents) {
-        contents_.resize(std::max<size_t>(contents_.size(), offset + bytes.size()));
-        std::ranges::copy(bytes, contents_.data() + offset);
-      }
-      return folder_.check_writable();
-    }
-    Status finish(const std::string& file, uint64_t size,
-                  std::span<const Extent> extents) override {
-      RETURN_IF_ERROR(add(extents));
-      contents_.resize(size);
-      folder_.files[file] = std::move(contents_);
-      return ok();
-    }
-
-   private:
-    MemoryFolder& folder_;
-    std::vector<std::byte> contents_;
-  };
-
   Status check_writable() const {
     return read_only ? error(Code::kInternal, "the disk is read-only") : ok();
   }

@@ -66,7 +66,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   const auto outbound = std::make_shared<Outbound>(
       host_,
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
-                    destination.record.incarnation(), host_.platform.planner_maker()},
+                    destination.record.incarnation()},
       group, request.drain());
   launch(outbound, [outbound, destination, provisos] { outbound->run(destination, provisos); });
   return outbound->status();

@@ -5,7 +5,6 @@
 #include <openssl/ssl.h>
 
 #include "base/units.h"
-#include "migration/transport/fast_cipher.h"
 #include "security/x509.h"
 
 namespace caravan {
@@ -57,8 +56,7 @@ Result<std::shared_ptr<SSL_CTX>> context_for(const Credentials& credentials) {
   const OpenSsl<X509> certificate = parse_certificate(credentials.certificate);
   const OpenSsl<EVP_PKEY> key = parse_key(credentials.key);
 
-  const std::shared_ptr<SSL_CTX> context(
-      SSL_CTX_new_ex(data_path_ciphers(), kPreferFastCipher, TLS_method()), SSL_CTX_free);
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* const raw = context.get();
   if (raw == nullptr || SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") != 1 ||
@@ -71,8 +69,8 @@ Result<std::shared_ptr<SSL_CTX>> context_for(const Credentials& credentials) {
   SSL_CTX_set_num_tickets(raw, 0);
   // Messages carry their own lengths, so a cut cannot pass for an end.
   SSL_CTX_set_options(raw, SSL_OP_IGNORE_UNEXPECTED_EOF);
-  // Its buffer is left at one record, since OpenSSL moves all that it has read ahead for each.
   SSL_CTX_set_read_ahead(raw, 1);
+  SSL_CTX_set_default_read_buffer_len(raw, 256 << 10);
   return context;
 }
 

@@ -16,8 +16,7 @@ class Doorbell {
 
   int fd() const { return pipe_.get(); }  // Readable once rung.
   void ring() const;
-  void reset() const { reset(fd()); }  // Call this before looking at what it rang for.
-  static void reset(int pipe);
+  void reset() const;  // Call this before looking at what it rang for.
 
  private:
   Fd pipe_;

@@ -28,15 +28,13 @@ enum GuestFd : int {
 
 // The shared memory of one guest:
 //
-//   | control block | the agent's area | dirty log | read set | page table | annex |
-//
-// The annex, if there is one, holds the LineLog.
+//   | control block | the agent's area | dirty log | read set | page table |
 class GuestRegion {
  public:
   static constexpr size_t kAgentAreaBytes = 64 * 1024;
 
   // Every page starts on the zero frame, and the gate starts closed.
-  static Result<GuestRegion> create(uint32_t pages, std::string_view boot, size_t annex_bytes = 0);
+  static Result<GuestRegion> create(uint32_t pages, std::string_view boot);
   static Result<GuestRegion> map(Fd file);
 
   int fd() const { return file_.fd(); }
@@ -48,7 +46,6 @@ class GuestRegion {
   PageTable page_table() const;
   // What the agent must remember even if it is killed. It starts as zeros; the guest ignores it.
   std::span<std::byte, kAgentAreaBytes> agent_area() const;
-  std::span<std::byte> annex() const;
 
  private:
   GuestRegion(SharedFile file, uint32_t pages) : file_(std::move(file)), pages_(pages) {}

@@ -65,7 +65,6 @@ class World::Explorer {
   // What may happen between a host and etcd, and what an operator may order.
   void registry();
   template <typename P>
-  template <typename P>
   void calls(Host<P> World::*side, size_t index);
   template <typename P>
   void new_call(Host<P> World::*side, size_t index);
@@ -93,8 +92,6 @@ class World::Explorer {
     host.linked = false;
     world.step(host, 0, LinkLost{});
   }
-
-  template <typename P>
 
   static bool has_copies_for(const std::vector<Copy>& copies, uint32_t round) {
     return std::ranges::any_of(copies, [&](const Copy& copy) {

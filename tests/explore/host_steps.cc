@@ -73,7 +73,6 @@ void World::Explorer::deaths(Host<P> World::*side) {
     next.crash_agent(next.*side);
     (next.*side).life = Life::kDead;
     std::ranges::fill((next.*side).copies, Copy{.killed = true});
-    std::ranges::fill((next.*side).files, Copy{});
   });
 }
 

@@ -1,3 +1,3 @@
 caravan_library(host
   USES caravan::migration caravan::transport caravan::registry caravan::json caravan::agent_proto
-       spdlog::spdlog)
+       caravan::sha256 spdlog::spdlog)

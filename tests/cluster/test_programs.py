@@ -61,12 +61,7 @@ def with_slower_growth(text):
     return re.sub(r"\[\[guests]]\n(.+\n)+", slowed, text)
 
 
-# These are too large to run in every way. test_deadline.py runs each once.
-LARGE = ("counters", "dense", "sandboxes")
-USUAL = [path for path in sorted(SCENARIOS.glob("*.toml")) if path.stem not in LARGE]
-
-
-@pytest.mark.parametrize("scenario", USUAL, ids=lambda path: path.stem)
+@pytest.mark.parametrize("scenario", sorted(SCENARIOS.glob("*.toml")), ids=lambda path: path.stem)
 def test_each_scenario_ends_as_it_expects(scenario, way, tmp_path):
     """A small scale shrinks the room to spare, but not the rate of growth. So a group that must
     commit would race the machine, and it moves twice: with all its growth, and within its cap.

@@ -124,7 +124,8 @@ void Participant::link_failed(const Status& why) {
   if (!std::exchange(link_up_, false)) return;
   tell(
       protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer(), message_of(why))),
-                         /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_});
+                         /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_,
+                         protocol::Verdict::kAborted, heard_at_});
   wake(Duty::kAttend);
 }
 

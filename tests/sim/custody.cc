@@ -98,8 +98,9 @@ void Custody::follow(Holding& holding) {
 
   const Life& life = world_.oracle.lives().at(holding.copy->name());
   // It need not be the latest: a host that has stood still may only now be taking an old leave.
-  if (standing != Standing::kResident)
-    holding.move = &world_.oracle.move(holding.copy->metadata().migration.str());
+  const std::string migration = holding.copy->metadata().migration.str();
+  if (standing != Standing::kResident && !migration.empty())
+    holding.move = &world_.oracle.move(migration);
   if (holding.move == nullptr) return;
   Move::Member& member = holding.move->member(life.spec.name);
   member.leave_accepted |= standing == Standing::kInDoubt;

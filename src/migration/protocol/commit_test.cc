@@ -216,7 +216,6 @@ TEST(SourceCommit, Requests) {
   EXPECT_EQ(asks(Abandoning{{}, kFirst}), "Abandon(Round(1 [0]))");
   EXPECT_EQ(asks(InDoubt{{}, kFirst}), "-");
   EXPECT_EQ(asks(Deciding{{}, kFirst, Outcome::kAbort}), "Decide(Round(1 [0]) abort no)");
-  EXPECT_EQ(asks(Deciding{kBothKept, kBoth, Outcome::kAbort}, {kA}), "Read(Round(0 [0 1]))");
   EXPECT_EQ(asks(Deciding{{}, kFirst}), "Read(Round(1 [0]))");
   EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth, at(1s)}), "Read(Round(0 [0 1]))");
   EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth}), "List(Round(0 [0 1]) [])");

@@ -117,6 +117,11 @@ TEST_F(Commit, ADestinationThatFreezesAsItWinsRunsNothingWhenItThaws) {
   ASSERT_TRUE(write(vms[0], 0));
 
   world.scheduler.thaw(destination.agent().process());
+  const auto given_up = [&](const std::string& vm) {
+    return copy(vm, destination).is(Standing::kGone);
+  };
+  ASSERT_TRUE(world.await([&] { return std::ranges::all_of(vms, given_up); }, 100ms));
+  world.scheduler.sleep(1ms);  // Their processes send clients home for exactly 2 s more.
   AWAIT(destination.copies(&Copy::alive).empty());
   EXPECT_EQ(finish(), api::Migration::ABORTED);
 }

@@ -127,6 +127,15 @@ records::Holding without(records::Holding holding, const records::Template& copy
   return holding;
 }
 
+// What the host is taken to have after its report.
+records::Holding completed(records::Holding report, records::Holding recorded) {
+  if (!report.partial()) return report;
+  for (const records::Template& copy : report.copies()) recorded = without(recorded, copy);
+  report.mutable_copies()->MergeFrom(recorded.copies());
+  report.clear_partial();
+  return report;
+}
+
 Status conflict(const Name& read) {
   std::vector<std::string> digests;
   for (const records::Template& meaning : read.tag.meanings())
@@ -216,7 +225,8 @@ Result<TemplateVerdict> Registry::report_template(const Incarnation& self,
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(Name read, read_name(*store_, report.name(), Holders::kNone, &self));
     read.tag = hear_report(read.tag, read.generation, upgraded(report));
-    verdict = {read.judged(upgraded(report)), read.tag.meanings_size() > 1};
+    verdict = {read.judged(completed(upgraded(report), read.holding_of(self.host))),
+               read.tag.meanings_size() > 1};
     return try_write(*store_, recording_with_tag(self, read, verdict.holding));
   }));
   return verdict;

@@ -70,7 +70,7 @@ def test_a_template_that_was_replaced_since_the_snapshot_keeps_its_bytes(cluster
         power_off(a)
         shutil.rmtree(a.state_dir)
         a.start()
-    take(cluster, *("b" if mishap == "wiped" else "ab"))
+    take(cluster, "a", "b")
     give(cluster, "b" if mishap == "copied" else "a", 2)
     if mishap == "copied":
         cluster.cli("template", "copy", "web", "--to", "a")

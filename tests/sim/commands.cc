@@ -55,13 +55,14 @@ Result<Names> create(Machine& machine, api::CreateVmsRequest request, uint32_t p
 }  // namespace
 
 Status create_template(Machine& machine, const Image& image) {
+  bool first = true;
   const auto header_only = [&](api::TemplatePiece& piece) {
     api::TemplatePiece::Header& header = *piece.mutable_header();
     header.set_name(image.name);
     header.set_pages(image.pages);
     header.mutable_generated()->set_seed(image.seed);
     header.mutable_generated()->set_zero_fraction(image.zero_fraction);
-    return true;
+    return std::exchange(first, false);
   };
   return change_templates(
       machine, fmt::format("make template {} of {} pages", image.name, image.pages),

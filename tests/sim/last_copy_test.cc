@@ -11,7 +11,7 @@ class LastCopy : public Stage {
   LastCopy() {
     CHECK(world.await([&] { return source.healthy() && destination.healthy(); }, 1min));
     CHECK(create_template(destination, image).ok());
-    label_ = find_template_files(destination.disk).value().at(0).label;
+    label_ = find_template_files(destination.disk, destination.disk.list().value()).at(0).label;
   }
 
   Status fetch() {

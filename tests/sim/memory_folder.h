@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 
+#include <functional>
 #include "agent/host/folder.h"
 
 namespace caravan::sim {
@@ -12,14 +13,17 @@ namespace caravan::sim {
 class MemoryFolder final : public Folder {
  public:
   Result<std::vector<std::string>> list() override {
+    RETURN_IF_ERROR(trouble("", 0));
     const auto names = std::views::keys(files);
     return std::vector(names.begin(), names.end());
   }
 
   Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) override {
-    const auto found = files.find(file);
-    if (found == files.end() || found->second.size() < offset + bytes.size())
-      return error(Code::kDataLoss, "{} is missing or cut short", file);
+    RETURN_IF_ERROR(trouble(file, offset));
+    if (!files.contains(file)) return error(Code::kInternal, "{} is missing", file);
+    const auto found = (cached.contains(file) ? cached : files).find(file);
+    if (found->second.size() < offset + bytes.size())
+      return error(Code::kDataLoss, "{} is cut short", file);
     std::ranges::copy(std::span(found->second).subspan(offset, bytes.size()), bytes.begin());
     return ok();
   }
@@ -28,6 +32,11 @@ class MemoryFolder final : public Folder {
     RETURN_IF_ERROR(check_writable());
     const std::span contents = files[file] = std::vector<std::byte>(size);
     for (const auto& [offset, bytes] : extents) std::ranges::copy(bytes, &contents[offset]);
+    return ok();
+  }
+
+  Status uncache(const std::string& file) override {
+    cached.erase(file);
     return ok();
   }
 
@@ -44,7 +53,12 @@ class MemoryFolder final : public Folder {
   }
 
   std::map<std::string, std::vector<std::byte>> files;
+  std::map<std::string, std::vector<std::byte>> cached;  // Reads see these in place of `files`.
   bool read_only = false;
+  // It may fail a read, or a listing, for which it is given no file.
+  std::function<Status(const std::string& file, uint64_t offset)> trouble = [](auto&, auto) {
+    return ok();
+  };
 
  private:
   Status check_writable() const {

@@ -20,10 +20,12 @@ Result<std::vector<std::string>> files_in(const fs::path& folder) {
   std::error_code failure;
   for (fs::directory_iterator entry(folder, failure); !failure && entry != fs::directory_iterator();
        entry.increment(failure)) {
-    files.push_back(entry->path().filename());
+    if (std::error_code unknown; !entry->is_directory(unknown))
+      files.push_back(entry->path().filename());
   }
-  if (!failure || failure == std::errc::no_such_file_or_directory) return files;
-  return error(Code::kInternal, "cannot list {}: {}", folder.string(), failure.message());
+  if (!failure) return files;
+  return error(failure == std::errc::no_such_file_or_directory ? Code::kNotFound : Code::kInternal,
+               "cannot list {}: {}", folder.string(), failure.message());
 }
 
 Status sync_folder(const fs::path& path) {
@@ -86,6 +88,16 @@ Status NativeFolder::read(const std::string& file, uint64_t offset, std::span<st
     bytes = bytes.subspan(count);
   }
   return ok();
+}
+
+// The kernel drops only pages that are clean.
+Status NativeFolder::uncache(const std::string& file) {
+  const fs::path path = path_ / file;
+  ASSIGN_OR_RETURN(const Fd cached, open_file(path, O_RDONLY | O_NONBLOCK));
+  if (::sync_file_range(cached.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0)
+    return os_error("cannot sync {}", path.string());
+  errno = ::posix_fadvise(cached.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return errno == 0 ? ok() : os_error("cannot read {} from its disk", path.string());
 }
 
 Status NativeFolder::write(const std::string& file, uint64_t size,

@@ -23,9 +23,12 @@ class Folder {
 
   virtual ~Folder() = default;
 
+  // NOT_FOUND if the folder is not there, as on a new disk or one that is not mounted.
   virtual Result<std::vector<std::string>> list() = 0;
-  // Fails if the file ends before `bytes` is full.
+  // DATA_LOSS if the file ends before `bytes` is full. Other failures say nothing of its bytes.
   virtual Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) = 0;
+  // Has the next reads of the file come from the device, and not from the page cache.
+  virtual Status uncache(const std::string& /*file*/) { return ok(); }
   // Makes or replaces a file. What no extent covers reads as zeros, and takes no space.
   virtual Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) = 0;
   virtual Status rename(const std::string& from, const std::string& to) = 0;

@@ -37,9 +37,13 @@ Result<api::TemplateFile> read_label(Folder& folder, const std::string& file) {
 constexpr const char* kRefused = "~refused";
 constexpr const char* kDisputed = "~disputed";
 
+std::string template_of(const std::string& file) {
+  return file.substr(0, file.find_first_of("@~"));
+}
+
 // What a file's name says of it, if it is a template's.
 std::optional<TemplateFile> by_name(const std::string& name, std::span<const std::string> all) {
-  const std::string stem = name.substr(0, name.find_first_of("@~"));
+  const std::string stem = template_of(name);
   if (!check_name("template", stem).ok()) return std::nullopt;
   TemplateFile file{.name = name, .tagged = !name.ends_with(kUntagged)};
   file.label.mutable_header()->set_name(stem);
@@ -61,31 +65,45 @@ void read_label_into(Folder& folder, TemplateFile& file) {
     file.label = *label;
     return;
   }
-  file.state = TemplateFile::State::kDamaged;
-  file.problem = "its file is damaged: " +
-                 (label.ok() ? "it is another template's" : message_of(label.status()));
+  file.note_failure(label.ok() ? error(Code::kDataLoss, "it is another template's")
+                               : label.status());
 }
 
 // Of two files with one label, leaves `kept`, with the bytes of whichever is sound. A failure
-// leaves both, for the next agent.
-void merge(Folder& folder, const TemplateFile& kept, const TemplateFile& twin) {
-  if (check_template_file(folder, kept, ok).ok()) {
-    folder.remove(twin.name).IgnoreError();
-  } else if (check_template_file(folder, twin, ok).ok()) {
-    folder.rename(twin.name, kept.name).IgnoreError();
-  }
+// leaves both, for the next look.
+void merge(Folder& folder, TemplateFile& kept, const TemplateFile& twin) {
+  const Status first = check_template_file(folder, kept, ok);
+  if (first.ok()) return folder.remove(twin.name).IgnoreError();
+  Status second = check_template_file(folder, twin, ok);
+  if (second.ok()) second = folder.rename(twin.name, kept.name);
+  if (!second.ok()) kept.note_failure(absl::IsDataLoss(first) ? second : first);
 }
 
 }  // namespace
+
+void TemplateFile::note_failure(const Status& why) {
+  const bool damaged = absl::IsDataLoss(why);
+  state = damaged ? State::kDamaged : State::kUnreadable;
+  problem =
+      fmt::format("its file {}: {}", damaged ? "is damaged" : "cannot be read", message_of(why));
+}
 
 std::string TemplateFile::proper_name() const {
   return fmt::format("{}@{}{}", label.header().name(), label.digest(), tagged ? "" : kUntagged);
 }
 
-// Each step is one change to the folder, after which it reads as it did before.
-Result<std::vector<TemplateFile>> find_template_files(Folder& folder) {
+Result<TemplateListing> list_template_files(Folder& folder) {
   ASSIGN_OR_RETURN(std::vector<std::string> names, folder.list());
   std::ranges::sort(names);
+  TemplateListing listing;
+  for (const std::string& name : names) {
+    if (by_name(name, {}) || name.ends_with(kDisputed)) listing[template_of(name)].push_back(name);
+  }
+  return listing;
+}
+
+// Each step is one change to the folder, after which it reads as it did before.
+std::vector<TemplateFile> find_template_files(Folder& folder, std::span<const std::string> names) {
   std::vector<TemplateFile> found;
   for (const std::string& name : names) {
     if (auto file = by_name(name, names)) read_label_into(folder, found.emplace_back(*file));
@@ -96,8 +114,7 @@ Result<std::vector<TemplateFile>> find_template_files(Folder& folder) {
   std::vector<TemplateFile> files;
   for (const TemplateFile& file : found) {
     const auto kept = std::ranges::find_if(files, [&](const TemplateFile& other) {
-      return other.label.header().name() == file.label.header().name() &&
-             other.label.digest() == file.label.digest();
+      return other.label.digest() == file.label.digest();
     });
     if (kept == files.end()) {
       files.push_back(file);
@@ -173,7 +190,10 @@ Status glance_at_template_file(Folder& folder, const TemplateFile& file) {
 
 Status check_template_file(Folder& folder, const TemplateFile& file,
                            const std::function<Status()>& progress) {
+  RETURN_IF_ERROR(folder.uncache(file.name));
   RETURN_IF_ERROR(glance_at_template_file(folder, file));
+  // A recipe that has given the right bytes once will again, and the label has all of it.
+  if (file.state == TemplateFile::State::kSound && file.label.header().has_generated()) return ok();
   TemplateImage image = template_image_in(folder, file);
   for (uint64_t page = 0; page < file.label.header().pages(); page += TemplateImage::kSlicePages) {
     RETURN_IF_ERROR(image.next().status());

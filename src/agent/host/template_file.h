@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include <map>
 #include "agent/host/folder.h"
 #include "agent/host/template_image.h"
 
@@ -17,10 +18,14 @@ struct TemplateFile {
   enum class State {
     kUnchecked,  // Only its first page has been read.
     kSound,
-    kDamaged,
+    kDamaged,     // Its bytes have been read, and were wrong.
+    kUnreadable,  // It could not be read or found, so it may be sound.
   };
 
-  bool usable() const { return state != State::kDamaged; }
+  bool usable() const { return state == State::kUnchecked || state == State::kSound; }
+  bool has_label() const { return label.header().pages() > 0; }
+  // A look at the file has failed.
+  void note_failure(const Status& why);
   // NAME@DIGEST, or NAME@DIGEST~untagged.
   std::string proper_name() const;
 
@@ -35,8 +40,12 @@ struct TemplateFile {
 TemplateIdentity identity_of(const api::TemplateFile& label);
 api::TemplateFile label_of(const TemplateIdentity& identity);
 
-// All of a folder's, with those that release 0.1.0 has named. No two have the same name and digest.
-Result<std::vector<TemplateFile>> find_template_files(Folder& folder);
+// The names of a folder's files, by template, with those that release 0.1.0 has named.
+using TemplateListing = std::map<std::string, std::vector<std::string>>;
+Result<TemplateListing> list_template_files(Folder& folder);
+// Reads the labels of one template's files, and gives those their proper names. No two of the
+// result have the same digest.
+std::vector<TemplateFile> find_template_files(Folder& folder, std::span<const std::string> names);
 
 // `frames` has one for each page, and the caller keeps them from changing.
 Result<TemplateFile> write_template_file(Folder& folder, const api::TemplateFile& label,
@@ -48,7 +57,8 @@ Status check_digest(TemplateImage& image, const std::string& digest);
 
 // Whether the file still has its label and its last page. It reads nothing else.
 Status glance_at_template_file(Folder& folder, const TemplateFile& file);
-// Whether it has its label and those bytes. `progress` is called for each slice, and may end it.
+// Whether the disk has its label and those bytes. `progress` is called for each slice, and may end
+// it.
 Status check_template_file(Folder& folder, const TemplateFile& file,
                            const std::function<Status()>& progress);
 

@@ -7,18 +7,21 @@ namespace caravan {
 Status template_name_taken(const std::string& name) {
   return error(Code::kAlreadyExists,
                "the fleet already has a template named '{}' with other bytes; choose another "
-               "name, or delete that one from every host",
+               "name, or delete that one from every host that `caravan template list` shows",
                name);
 }
 
 Status TemplateRecord::report() {
-  const records::Holding holding = shelf_.copies();
+  records::Holding holding = shelf_.copies();
+  holding.set_partial(misses_files_ || shelf_.unsure());
   const Result<TemplateVerdict> verdict =
       without_lock(host_, [&] { return host_.registry.report_template(holding); });
   settled_ = verdict.ok();
   RETURN_IF_ERROR(verdict.status());
   conflicted_ = verdict->conflicted;
+  misses_files_ = false;
   for (const records::Template& copy : verdict->holding.copies()) {
+    shelf_.expect(copy);
     if (const Status set = shelf_.set_tagged(copy.digest(), !copy.untagged()); !set.ok())
       warn_of_template(host_, shelf_.name(), "untagged bytes stay in memory: " + message_of(set));
   }
@@ -37,7 +40,7 @@ Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames, 
   const TemplateIdentity identity = identity_of(label);
   if (const auto own = shelf_.copy(); own && own != identity)
     return template_name_taken(identity.name);
-  const bool is_new = !shelf_.copy(identity.digest);
+  const bool is_new = !shelf_.may_have(identity.digest);
   if (const Status written = shelf_.write(label, frames.frames()); !written.ok()) {
     return error(written.code(), "host {} cannot keep template {} on disk: {}", host_.name(),
                  identity.name, message_of(written));
@@ -61,14 +64,23 @@ Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames, 
 }
 
 Status TemplateRecord::withdraw(const std::string& digest, bool force) {
-  if (const auto own = shelf_.copy(digest); own && own->digest == digest && !force) {
-    return without_lock(
-        host_, [&] { return host_.registry.drop_template_unless_last(record_of(*own), vouches_); });
-  }
-  records::Holding rest = shelf_.copies();
+  records::Holding rest = shelf_.possible_copies();
   auto& copies = *rest.mutable_copies();
-  const auto goes = [&](const records::Template& copy) { return copy.digest() == digest; };
-  copies.erase(std::remove_if(copies.begin(), copies.end(), goes), copies.end());
+  const auto own = std::find_if(copies.begin(), copies.end(),
+                                [&](auto& copy) { return copy.digest() == digest; });
+  const std::string unreadable = shelf_.why_unreadable(digest);
+  if (!force && own != copies.end()) {
+    Status dropped = without_lock(
+        host_, [&] { return host_.registry.drop_template_unless_last(*own, vouches_); });
+    if (!absl::IsFailedPrecondition(dropped) || unreadable.empty()) return dropped;
+  }
+  if (!force && !unreadable.empty()) {
+    return error(Code::kFailedPrecondition,
+                 "host {} may have the fleet's last copy of template '{}', but {}; mend that, or "
+                 "delete it for good with --force",
+                 host_.name(), shelf_.name(), unreadable);
+  }
+  if (own != copies.end()) copies.erase(own);
   return without_lock(host_, [&] { return host_.registry.report_template(rest).status(); });
 }
 
@@ -84,11 +96,14 @@ Status TemplateRecord::remove(const std::string& digest, bool force) {
 }
 
 Status TemplateRecord::repair() {
-  const int before = shelf_.copies().copies_size();
+  const auto known = [&]() REQUIRES(host_lock) {
+    return std::pair(shelf_.copies().SerializeAsString(), shelf_.unsure());
+  };
+  const auto before = known();
   Status repaired = shelf_.repair();
   if (!repaired.ok())
     warn_of_template(host_, shelf_.name(), "a reboot would lose it: " + message_of(repaired));
-  if (shelf_.copies().copies_size() != before) report().IgnoreError();
+  if (known() != before) report_and_load().IgnoreError();
   return repaired;
 }
 

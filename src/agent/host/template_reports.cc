@@ -10,7 +10,7 @@ TemplateReports::TemplateReports(Host& host, Templates& templates, SyncLoop& loo
 
 Status TemplateReports::restore() {
   const uint64_t generation = asked_in_;
-  RETURN_IF_ERROR(templates_.restore());
+  RETURN_IF_ERROR(templates_.restore(/*records_may_be_old=*/generation != 0));
   reported_in_ = generation;
   busy_ = false;
   // So that the host is no longer awaited when it takes its first command.

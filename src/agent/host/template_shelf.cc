@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace caravan {
 namespace {
@@ -76,6 +77,30 @@ std::optional<TemplateIdentity> TemplateShelf::copy(const std::string& digest) c
   return std::nullopt;
 }
 
+records::Holding TemplateShelf::possible_copies() const {
+  records::Holding holding = copies();
+  for (const auto& [digest, file] : files_) {
+    if (file.state == State::kUnreadable && file.has_label() && !holds(digest))
+      (*holding.add_copies() = record_of(identity_of(file.label))).set_untagged(!file.tagged);
+  }
+  return holding;
+}
+
+bool TemplateShelf::unsure() const {
+  return std::ranges::count(std::views::values(files_), State::kUnreadable, &TemplateFile::state) >
+         0;
+}
+
+std::string TemplateShelf::why_unreadable(const std::string& digest) const {
+  const auto file = files_.find(digest);
+  return file != files_.end() && file->second.state == State::kUnreadable ? file->second.problem
+                                                                          : "";
+}
+
+bool TemplateShelf::all_usable() const {
+  return std::ranges::all_of(std::views::values(files_), &TemplateFile::usable);
+}
+
 std::vector<std::string> TemplateShelf::digests() const {
   std::vector<std::string> digests;
   if (const auto identity = held()) digests.push_back(identity->digest);
@@ -123,6 +148,7 @@ std::vector<api::Template> TemplateShelf::describe_idle_files(bool conflicted) c
     if (holds(digest) || (file.problem.empty() && file.tagged && !conflicted)) continue;
     api::Template& description = idle.emplace_back(describe(identity_of(file.label)));
     description.set_untagged(!file.tagged);
+    description.set_unreadable(file.state == State::kUnreadable);
     description.set_problem(file.tagged || !file.usable()
                                 ? file.problem
                                 : "untagged: its name was given to other bytes");
@@ -130,9 +156,34 @@ std::vector<api::Template> TemplateShelf::describe_idle_files(bool conflicted) c
   return idle;
 }
 
-void TemplateShelf::add(const TemplateFile& file) {
-  if (files_.try_emplace(file.label.digest(), file).second && !file.problem.empty())
-    warn_of_template(host_, name_, file.problem);
+// A label does not show that a file is sound, so one that has failed stays so until it is read.
+void TemplateShelf::take_up(const std::vector<std::string>& names) {
+  const auto found = without_lock(host_, [&] { return find_template_files(folder_, names); });
+  taken_up_ = names;
+  std::erase_if(files_, [&](const auto& each) {
+    const auto is_it = [&](const TemplateFile& file) { return file.label.digest() == each.first; };
+    return (each.second.state == State::kDamaged || !each.second.has_label()) &&
+           std::ranges::none_of(found, is_it);
+  });
+  for (const TemplateFile& file : found) {
+    const auto [place, is_new] = files_.try_emplace(file.label.digest(), file);
+    TemplateFile& known = place->second;
+    known.name = file.name;
+    if (known.usable()) continue;
+    if (file.usable()) known.label = file.label;
+    if (!known.has_label()) known = file;
+    if (is_new) warn_of_template(host_, name_, file.problem);
+  }
+}
+
+void TemplateShelf::expect(const records::Template& copy) {
+  if (holds(copy.digest())) return;
+  TemplateFile expected{label_of({name_, copy.digest(), static_cast<uint32_t>(copy.pages())})};
+  expected.tagged = !copy.untagged();
+  expected.name = expected.proper_name();
+  const auto [place, is_new] = files_.try_emplace(copy.digest(), expected);
+  if (!place->second.has_label()) place->second.label = expected.label;
+  if (is_new) note_failure(copy.digest(), error(Code::kNotFound, "it has not been found"));
 }
 
 Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames) {
@@ -158,7 +209,7 @@ void TemplateShelf::load(const std::string& digest) {
   } else if (absl::IsResourceExhausted(loaded)) {
     note_problem(digest, "it is on disk only, until it is needed and the host has room for it");
   } else {
-    note_damage(digest, loaded);
+    note_failure(digest, loaded);
   }
 }
 
@@ -190,6 +241,7 @@ Status TemplateShelf::remove(const std::string& digest) {
     const std::string file = files_.at(digest).name;
     RETURN_IF_ERROR(without_lock(host_, [&] { return folder_.remove(file); }));
     files_.erase(digest);
+    std::erase(taken_up_, file);
   }
   if (holds(digest)) release();
   return ok();
@@ -200,9 +252,20 @@ void TemplateShelf::note_problem(const std::string& digest, const std::string& p
     warn_of_template(host_, name_, problem);
 }
 
-void TemplateShelf::note_damage(const std::string& digest, const Status& why) {
-  files_.at(digest).state = State::kDamaged;
-  note_problem(digest, "its file is damaged: " + message_of(why));
+void TemplateShelf::note_failure(const std::string& digest, const Status& why) {
+  TemplateFile& file = files_.at(digest);
+  const std::string before = file.problem;
+  file.note_failure(why);
+  if (file.problem != before) warn_of_template(host_, name_, file.problem);
+}
+
+bool TemplateShelf::lacks_any(const std::vector<std::string>& names) const {
+  std::vector<std::string> known = taken_up_;
+  for (const auto& [digest, file] : files_) {
+    if (file.usable()) known.push_back(file.name);
+  }
+  return std::ranges::any_of(names,
+                             [&](auto& name) { return std::ranges::count(known, name) == 0; });
 }
 
 bool TemplateShelf::needs_repair() {
@@ -211,19 +274,22 @@ bool TemplateShelf::needs_repair() {
   return without_lock(host_, [this, files = files_] {
     return std::ranges::any_of(files, [&](const auto& each) {
       const TemplateFile& file = each.second;
-      return file.state == State::kUnchecked ||
-             (file.usable() && !glance_at_template_file(folder_, file).ok());
+      return file.state != State::kSound || !glance_at_template_file(folder_, file).ok();
     });
   });
 }
 
 Status TemplateShelf::repair() {
-  for (const std::string& digest : digests()) {
-    if (!on_disk(digest)) continue;
+  Result<TemplateListing> listing =
+      without_lock(host_, [&] { return list_template_files(folder_); });
+  if (listing.ok()) take_up((*listing)[name_]);
+  for (auto& [digest, file] : files_) {
+    if (!file.has_label()) continue;
     if (const Status read = read_through(digest, ok); read.ok()) {
-      files_.at(digest).state = State::kSound;
+      if (!file.usable()) file.problem.clear();
+      file.state = State::kSound;
     } else {
-      note_damage(digest, read);
+      note_failure(digest, read);
     }
   }
   const std::optional<TemplateIdentity> identity = held();
@@ -250,15 +316,10 @@ Status TemplateShelf::write_from_memory() {
   return ok();
 }
 
-// A recipe that has given the right bytes once will again, and the label has all of it.
 Status TemplateShelf::read_through(const std::string& digest,
                                    const std::function<Status()>& progress) {
   const TemplateFile file = files_.at(digest);
-  Status read = without_lock(host_, [&] {
-    return file.state == State::kSound && file.label.header().has_generated()
-               ? glance_at_template_file(folder_, file)
-               : check_template_file(folder_, file, progress);
-  });
+  Status read = without_lock(host_, [&] { return check_template_file(folder_, file, progress); });
   if (!read.ok() && on_disk(digest)) files_.at(digest).state = State::kUnchecked;
   return read;
 }

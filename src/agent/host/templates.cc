@@ -19,6 +19,15 @@ TemplateImage uploaded_image(api::TemplatePiece& piece,
           }};
 }
 
+Status check_upload_is_over(const TemplateHeader& header,
+                            const std::function<bool(api::TemplatePiece&)>& read) {
+  for (api::TemplatePiece rest; read(rest);) {
+    if (!rest.data().empty())
+      return invalid("the template's bytes go on after its {} pages", header.pages());
+  }
+  return ok();
+}
+
 }  // namespace
 
 // Waits until nobody else is changing a name. Make it and destroy it with the lock.
@@ -59,6 +68,8 @@ Result<api::Template> Templates::create(const std::function<bool(api::TemplatePi
   api::TemplateFile label;
   const TemplateHeader& header = *label.mutable_header() = piece.header();
   RETURN_IF_ERROR(check_header(header));
+  if (header.has_generated() && !piece.data().empty())
+    return invalid("a template that is generated takes no bytes");
   note_request(header.name(), piece.id());
   const Result<TemplateIdentity> known = resolve(header.name(), TemplateUse::kCopy);
   if (known.status().code() != Code::kNotFound) RETURN_IF_ERROR(known.status());
@@ -69,6 +80,7 @@ Result<api::Template> Templates::create(const std::function<bool(api::TemplatePi
   TemplateImage image = uploaded_image(piece, read);
   Pins frames(host_.store());
   RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
+  RETURN_IF_ERROR(without_lock(host_, [&] { return check_upload_is_over(header, read); }));
   ASSIGN_OR_RETURN(*label.mutable_digest(), image.digest());
   if (known.ok() && known->digest != label.digest()) return template_name_taken(header.name());
   return keep(label, frames, Origin::kCreated);
@@ -84,7 +96,7 @@ Result<api::Template> Templates::import_copy(const api::TemplateFile& label, Tem
 Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins& frames,
                                       Origin origin) {
   const Turn state(*this, label.header().name());
-  const bool is_new = state->provisional = !state->shelf.copy(label.digest());
+  const bool is_new = state->provisional = !state->shelf.may_have(label.digest());
   RETURN_IF_ERROR(state->record.keep(label, frames, origin));
   if (!is_new) state->undoable.reset();
   state->only_fetched = is_new && origin == Origin::kFetched;
@@ -115,6 +127,7 @@ Result<TemplateIdentity> Templates::resolve(const std::string& name, TemplateUse
 
   const Turn state(*this, name);
   const bool had_copy = state->shelf.copy().has_value();
+  if (state->shelf.unsure()) state->record.repair().IgnoreError();
   RETURN_IF_ERROR(state->record.report_and_load());
   if (!had_copy && state->shelf.copy()) state->undoable.reset();  // No request has made that file.
   meant = without_lock(host_, ask);
@@ -129,7 +142,10 @@ Result<TemplateIdentity> Templates::resolve(const std::string& name, TemplateUse
 
 Status Templates::remove(const std::string& name, bool force, const std::string& digest) {
   const Locked locked(host_.lock);
-  return remove_in_turn(*Turn(*this, name), force, digest);
+  const Turn state(*this, name);
+  // A file goes as damaged only if it still is.
+  if (!force && !state->shelf.all_usable()) state->record.repair().IgnoreError();
+  return remove_in_turn(*state, force, digest);
 }
 
 Status Templates::remove_if_unused(const std::string& name, bool force, const std::string& digest) {
@@ -191,7 +207,8 @@ void Templates::note_request(const std::string& name, uint64_t id) {
   const Locked locked(host_.lock);
   const auto state = state_of(name);
   state->undoable.reset();
-  if (id != 0 && !state->shelf.copy()) state->undoable = State::Request{id};
+  if (id != 0 && !state->shelf.copy() && !state->shelf.unsure())
+    state->undoable = State::Request{id};
 }
 
 Status Templates::undo_fetch(const std::string& name, uint64_t id, bool was_new) {
@@ -214,13 +231,12 @@ api::TemplateList Templates::check(const std::set<std::string>& names) {
   const auto unwanted = [&](const api::Template& each) {
     return !names.empty() && !names.contains(each.name());
   };
-  const api::TemplateList before = list();
-  std::set<std::string> read;
-  for (const api::Template& each : before.templates()) {
-    if (unwanted(each) || !(each.held() || each.on_disk()) || !read.insert(each.name()).second)
-      continue;
+  {
     const Locked locked(host_.lock);
-    Turn(*this, each.name())->record.repair().IgnoreError();
+    list_files().IgnoreError();
+    for (const std::string& name : this->names()) {
+      if (names.empty() || names.contains(name)) Turn(*this, name)->record.repair().IgnoreError();
+    }
   }
   api::TemplateList after = list();
   auto& all = *after.mutable_templates();
@@ -260,45 +276,66 @@ Result<std::string> Templates::vouch(const std::string& name, const std::string&
   return own;
 }
 
-Status Templates::for_each_record(Status (TemplateRecord::*step)()) {
+Result<TemplateListing> Templates::list_files() {
+  ASSIGN_OR_RETURN(TemplateListing listing,
+                   without_lock(host_, [&] { return list_template_files(folder_); }));
+  for (const auto& [name, files] : listing) state_of(name);
+  return listing;
+}
+
+// A file is removed only after its record. So one that is on record and is not found may be on a
+// disk that is not mounted, unless the record is from a snapshot and the folder is there.
+Status Templates::for_each_record(Status (TemplateRecord::*step)(), bool records_may_be_old) {
   ASSIGN_OR_RETURN(const std::vector<std::string> recorded, host_.registry.own_templates());
   const Locked locked(host_.lock);
-  for (const std::string& name : recorded) state_of(name)->record.unsettle();
+  const bool deleted_since = records_may_be_old && list_files().ok();
+  for (const std::string& name : recorded) {
+    const Turn state(*this, name);
+    state->record.unsettle();
+    if (!deleted_since && !state->shelf.has_files()) state->record.miss_files();
+  }
   for (const std::string& name : names()) {
     const Turn state(*this, name);
-    if (state->shelf.empty() && state->record.settled()) continue;
-    RETURN_IF_ERROR((state->record.*step)());
-    if (state->shelf.copies().copies().empty() && std::ranges::count(recorded, name) > 0)
-      warn_of_template(host_, name, "this host has lost its copy");
+    if (!state->shelf.empty() || !state->record.settled()) RETURN_IF_ERROR((state->record.*step)());
   }
   return ok();
 }
 
-Status Templates::restore() {
-  const Result<std::vector<TemplateFile>> files = find_template_files(folder_);
+Status Templates::restore(bool records_may_be_old) {
   {
     const Locked locked(host_.lock);
-    if (!files.ok()) warn_of_template(host_, "files", message_of(files.status()));
-    for (const TemplateFile& file : files.value_or(std::vector<TemplateFile>()))
-      state_of(file.label.header().name())->shelf.add(file);
+    const Result<TemplateListing> listing = list_files();
+    if (!listing.ok() && !absl::IsNotFound(listing.status()))
+      warn_of_template(host_, "files", message_of(listing.status()));
+    for (const auto& [name, files] : listing.value_or(TemplateListing()))
+      Turn(*this, name)->shelf.take_up(files);
     for (const auto& [slot, entry] : host_.store().templates().entries()) {
       if (entry.held) state_of(entry.identity.name);
     }
   }
-  return for_each_record(&TemplateRecord::report_and_load);
+  return for_each_record(&TemplateRecord::report_and_load, records_may_be_old);
 }
 
-Status Templates::report_all() { return for_each_record(&TemplateRecord::report); }
+Status Templates::report_all() {
+  return for_each_record(&TemplateRecord::report, /*records_may_be_old=*/true);
+}
 
 Duration Templates::repair_files() {
   constexpr Duration kInterval = 2s;
-  constexpr Duration kAfterFailure = 1min;  // Each attempt may fill the disk.
+  constexpr Duration kAfterFailure = 1min;  // Each attempt to write may fill the disk.
+  constexpr Duration kLongestRest = 5min;
   const Locked locked(host_.lock);
-  Duration pause = kInterval;
+  TemplateListing listing = list_files().value_or(TemplateListing());
   for (const std::string& name : names()) {
     const auto state = state_of(name);
-    if (state->shelf.needs_repair() && !Turn(*this, name)->record.repair().ok())
-      pause = kAfterFailure;
+    if (state->shelf.lacks_any(listing[name]) ||
+        (host_.lock.now() >= state->rests_until && state->shelf.needs_repair())) {
+      const bool repaired = Turn(*this, name)->record.repair().ok();
+      state->rest = !repaired                   ? kAfterFailure
+                    : state->shelf.all_usable() ? Duration()
+                                                : std::min(2 * state->rest + 1s, kLongestRest);
+      state->rests_until = host_.lock.now() + state->rest;
+    }
     if (!state->record.settled()) Turn(*this, name)->record.report().IgnoreError();
   }
   std::erase_if(states_, [](const auto& each) REQUIRES(host_lock) {
@@ -306,7 +343,7 @@ Duration Templates::repair_files() {
     return state.use_count() == 1 && state->shelf.empty() && state->record.settled() &&
            !state->undoable;
   });
-  return pause;
+  return kInterval;
 }
 
 std::optional<api::Template> Templates::find(const std::string& name) const {

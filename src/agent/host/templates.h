@@ -70,11 +70,12 @@ class Templates {
   Result<TemplateIdentity> resolve(const std::string& name, TemplateUse use);
 
   // Before any of the others: loads the templates that are only on disk, and makes the registry
-  // agree. It fails only if the registry does, and may then be called again.
-  Status restore();
+  // agree. It fails only if the registry does, and may then be called again. `records_may_be_old`
+  // if that has lost data.
+  Status restore(bool records_may_be_old);
   // Tells a registry that may have lost data of every template again.
   Status report_all();
-  // Checks the files that have not been read yet, writes again those of held templates that are
+  // Checks the files that are new or have failed, writes again those of held templates that are
   // missing or wrong, and settles writes to the registry that failed. It returns how long to wait
   // before the next call.
   Duration repair_files();
@@ -98,6 +99,8 @@ class Templates {
     bool provisional = false;         // It may yet be undone, so the host does not vouch for it.
     bool only_fetched = false;        // One fetch made it, and nothing else.
     std::optional<Request> undoable;  // The request that made it, while nobody else counts on it.
+    Duration rest{};                  // It grows while repairs do not help.
+    Instant rests_until{};
   };
   class Turn;
 
@@ -109,7 +112,9 @@ class Templates {
   Status remove_in_turn(State& state, bool force, const std::string& digest = "")
       REQUIRES(host_lock);
   // Runs `step` on each name that the host has, or that the registry takes it to have.
-  Status for_each_record(Status (TemplateRecord::*step)());
+  Status for_each_record(Status (TemplateRecord::*step)(), bool records_may_be_old);
+  // Each name in it has a state afterwards.
+  Result<TemplateListing> list_files() REQUIRES(host_lock);
 
   Host& host_;
   Folder& folder_;

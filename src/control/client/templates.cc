@@ -225,6 +225,15 @@ Result<std::vector<std::string>> last_copies_on(const Client& client, const std:
     ASSIGN_OR_RETURN(const bool kept, is_kept(client, copy.name(), host, copy.digest()));
     if (!kept) last.insert(copy.name());
   }
+  // A file that has never been read is on no record.
+  const Result<HostEntry> entry = client.registry().host(host);
+  if (absl::IsUnavailable(entry.status())) return entry.status();
+  for (const api::Host figures = entry.value_or(HostEntry()).figures;
+       const api::Template& file : figures.templates()) {
+    if (!file.unreadable()) continue;
+    ASSIGN_OR_RETURN(const bool kept, is_kept(client, file.name(), host, file.digest()));
+    if (!kept) last.insert(file.name());
+  }
   return std::vector(last.begin(), last.end());
 }
 

@@ -1,0 +1,41 @@
+"""A template's file that cannot be read or found may be the last copy."""
+
+import signal
+
+import pytest
+from harness import FAILED, wait_until
+from harness.intruder import record_at
+from test_templates import assert_gives_image, file_of, host, image, power_off  # noqa
+
+# flake8: noqa: F811 (the fixtures are imported)
+
+
+@pytest.mark.parametrize("trouble", ["file", "file on no record", "folder", "not mounted"])
+def test_it_is_guarded_and_comes_back_by_itself(cluster, host, image, trouble):
+    file = file_of(host)
+    if trouble == "file on no record":  # As release 0.1.0 has left one that it could not read.
+        contents = file.read_bytes()
+        cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    power_off(host)
+    if trouble == "file on no record":
+        file = file.with_name("web")
+        file.write_bytes(contents)
+    path = file if trouble.startswith("file") else file.parent
+    aside = path.rename(host.directory / "aside")
+    if trouble != "not mounted":
+        path.symlink_to(path)  # Not even root can open that.
+    host.start()
+    (listed,) = cluster.cli("template", "list")
+    assert "cannot be read" in listed["problem"] and not listed["on_disk"]
+    delete = ("template", "delete", "web", "--host", "a")
+    assert "last copy" in cluster.cli.error(*delete, expect=FAILED)
+    figures = (cluster, "/caravan/hosts/a/figures", "api.Host")
+    wait_until(lambda: "unreadable" in record_at(*figures), "the host to say so")
+    host.kill_agent(signal.SIGTERM)
+    assert "last copy" in cluster.cli.error("host", "delete", "a", expect=FAILED)
+
+    host.start()
+    path.unlink(missing_ok=True)
+    aside.rename(path)
+    wait_until(lambda: any(each["held"] for each in host.show()["templates"]), "the template")
+    assert_gives_image(cluster, image)

@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "base/prefault.h"
+#include "base/units.h"
 
 namespace caravan {
 namespace {
@@ -31,6 +34,27 @@ bool used_by_others(int file) {
   return ::fcntl(file, F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK;
 }
 
+// A store's mark is its shape: the zero frame, and then as many bytes as its cap. That is the
+// present cap, or the one frame that a sweeper leaves, or whole MiB. So it is one page longer than
+// images and disks are.
+Status check_is_store(const Fd& file, size_t bytes, const std::filesystem::path& path) {
+  struct stat status {};
+  if (::fstat(file.get(), &status) != 0) return os_error("cannot measure {}", path.string());
+  const auto size = static_cast<size_t>(status.st_size);
+  if (S_ISREG(status.st_mode) &&
+      (size == 0 || size == bytes || size == Arena::frames_file_bytes(1) ||
+       size % kMiB == kPageBytes)) {
+    std::array<char, kPageBytes> first{};
+    if (::pread(file.get(), first.data(), first.size(), 0) < 0)
+      return os_error("cannot read {}", path.string());
+    if (first == decltype(first){}) return ok();
+  }
+  return invalid(
+      "{} does not look like a store file, so it is left as it is; give --store-file another path, "
+      "or remove that file",
+      path.string());
+}
+
 Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem::path>& path) {
   if (!path) return create_memory_file("caravan-frames", bytes);
   ASSIGN_OR_RETURN(Fd file, open_file(*path, O_RDWR | O_CREAT));
@@ -40,6 +64,7 @@ Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem:
   RETURN_IF_ERROR(mark_in_use(file.get()));
   if (used_by_others(file.get()))
     return error(Code::kInternal, "cannot lock {}: another process has it open", path->string());
+  RETURN_IF_ERROR(check_is_store(file, bytes, *path));
   if (::ftruncate(file.get(), 0) != 0 || ::ftruncate(file.get(), static_cast<off_t>(bytes)) != 0 ||
       (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0 && errno != ENOSPC) ||
       ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0) {

@@ -1,0 +1,48 @@
+// A new store empties only a file that an earlier one has left.
+
+#include <gtest/gtest.h>
+
+#include "base/testing.h"
+#include "base/units.h"
+#include "hypervisor/memory/frame_store.h"
+
+namespace caravan {
+namespace {
+
+class StoreFile : public testing::Test {
+ protected:
+  static constexpr uint32_t kFrames = 100;
+
+  // As every release leaves it.
+  static std::string store_of(size_t cap_bytes) {
+    return std::string(kPageBytes, '\0') + std::string(cap_bytes, 'x');
+  }
+  Status open_over(const std::string& bytes) {
+    must(replace_file(path_, bytes, 0600));
+    return FrameStore::create(kFrames, path_).status();
+  }
+  std::string contents() { return must(read_file(path_, 4 * kMiB)); }
+
+  const ScratchFolder folder_;
+  const std::filesystem::path path_ = folder_.path() / "frames";
+};
+
+TEST_F(StoreFile, AnyOtherFileIsLeftWhole) {
+  for (const std::string& other :
+       {std::string("a note"), store_of(kMiB - kPageBytes), std::string(kMiB + kPageBytes, 'x'),
+        std::string((kFrames + 1) * kPageBytes, 'x')}) {
+    EXPECT_THAT(open_over(other), FailsWith(Code::kInvalidArgument, "left as it is"));
+    EXPECT_TRUE(contents() == other);
+  }
+}
+
+TEST_F(StoreFile, AnEarlierOneIsUsedAgainThoughTheCapHasChanged) {
+  for (const size_t cap_bytes :
+       {size_t{0}, size_t{kPageBytes}, size_t{kFrames} * kPageBytes, size_t{2} * kMiB}) {
+    must(open_over(cap_bytes > 0 ? store_of(cap_bytes) : ""));
+    EXPECT_TRUE(contents() == std::string((kFrames + 1) * kPageBytes, '\0'));
+  }
+}
+
+}  // namespace
+}  // namespace caravan

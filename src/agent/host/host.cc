@@ -4,6 +4,10 @@
 
 namespace caravan {
 
+Status Host::check_not_stopping() const {
+  return stopping ? error(Code::kFailedPrecondition, "the agent on {} is stopping", name()) : ok();
+}
+
 Status Host::check_open() const {
   ASSIGN_OR_RETURN(const HostEntry entry, registry.host(name()));
   if (entry.cordoned) {
@@ -11,6 +15,7 @@ Status Host::check_open() const {
                  "host {0} is cordoned and takes no VMs; see `caravan host uncordon {0}`", name());
   }
   const Locked locked(lock);
+  RETURN_IF_ERROR(check_not_stopping());
   if (drain.empty()) return ok();
   return error(Code::kFailedPrecondition,
                "host {} is being drained by migration {} and takes no VMs", name(), drain);

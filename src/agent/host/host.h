@@ -32,6 +32,7 @@ struct Host {
   Folder* const unmade = nullptr;  // For the notes of unmade_vms.h, if it keeps any.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
+  bool stopping GUARDED_BY(host_lock) = false;  // The agent would not see anything new through.
 
   bool registry_away GUARDED_BY(host_lock) = false;  // It did not take the last sign of life.
   uint32_t vms_lost GUARDED_BY(host_lock) = 0;       // etcd gives them to it, and it has no copy.
@@ -48,6 +49,7 @@ struct Host {
     const Locked locked(lock);
     registry_away = !answers;
   }
+  Status check_not_stopping() const REQUIRES(host_lock);
   // OK if the host takes new VMs.
   Status check_open() const EXCLUDES(host_lock);
 

@@ -55,6 +55,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
 
   Locked locked(host_.lock);
   if (!request.options().dry_run()) end_dry_runs(request, status.id());
+  RETURN_IF_ERROR(host_.check_not_stopping());
   ASSIGN_OR_RETURN(Group group, choose_group(request));
   if (group.empty()) {
     locked.unlock();
@@ -244,6 +245,10 @@ Result<api::Migration> Migrations::set(const api::SetMigrationRequest& request) 
 }
 
 void Migrations::cancel_all(const std::string& reason) {
+  {
+    const Locked locked(host_.lock);
+    host_.stopping = true;  // First, so that the list is complete.
+  }
   MutexLock lock(mutex_);
   const auto all = outbound_;
   lock.unlock();

@@ -15,6 +15,7 @@
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
 #include "agent/daemon/ports.h"
+#include "agent/daemon/state_folder.h"
 #include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
 #include "agent/host/reconciler.h"
@@ -124,8 +125,6 @@ Result<Fd> open_guest_log(const AgentOptions& options) {
 }
 
 Result<Spawner> make_spawner(const AgentOptions& options, const HostClaim& claim) {
-  if (const Status made = make_folder(options.state_dir); !made.ok())
-    spdlog::warn("{}", message_of(made));
   remember_token(options, claim.token());
   ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
   return Spawner{guest_program(), claim, std::move(log)};
@@ -329,6 +328,8 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(ports.listen());
 
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
+  StateFolder state_folder(options, orphans.claim);
+  RETURN_IF_ERROR(state_folder.take(search_for(options, endings), !orphans.guests.empty()));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,
                    open_store(options, std::move(orphans.arena)));
   records::Host record = record_of(options, ports, orphans, *store);

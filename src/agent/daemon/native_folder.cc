@@ -64,19 +64,23 @@ Status write_and_sync(const fs::path& path, uint64_t size,
 
 }  // namespace
 
-NativeFolder::NativeFolder(const fs::path& path) : path_(fs::absolute(path)) {
+NativeFolder::NativeFolder(const fs::path& path)
+    : path_(fs::absolute(path)), lock_(path_, O_RDONLY | O_DIRECTORY) {
+  if (!lock_.hold().ok()) return;
   for (const std::string& file : files_in(path_).value_or(std::vector<std::string>())) {
     if (file.ends_with(kDraft)) ::unlink((path_ / file).c_str());
   }
 }
 
 Result<std::vector<std::string>> NativeFolder::list() {
+  RETURN_IF_ERROR(lock_.hold());
   ASSIGN_OR_RETURN(std::vector<std::string> files, files_in(path_));
   std::erase_if(files, [](const std::string& file) { return file.ends_with(kDraft); });
   return files;
 }
 
 Status NativeFolder::read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) {
+  RETURN_IF_ERROR(lock_.hold());
   const fs::path path = path_ / file;
   ASSIGN_OR_RETURN(const Fd from, open_file(path, O_RDONLY | O_NONBLOCK));
   while (!bytes.empty()) {
@@ -103,6 +107,7 @@ Status NativeFolder::uncache(const std::string& file) {
 Status NativeFolder::write(const std::string& file, uint64_t size,
                            std::span<const Extent> extents) {
   RETURN_IF_ERROR(make_durable_folder(path_));
+  RETURN_IF_ERROR(lock_.hold());
   const std::string draft = file + kDraft;
   Status written = write_and_sync(path_ / draft, size, extents);
   if (written.ok()) written = rename(draft, file);
@@ -111,12 +116,14 @@ Status NativeFolder::write(const std::string& file, uint64_t size,
 }
 
 Status NativeFolder::rename(const std::string& from, const std::string& to) {
+  RETURN_IF_ERROR(lock_.hold());
   if (std::rename((path_ / from).c_str(), (path_ / to).c_str()) != 0)
     return os_error("cannot rename {}", (path_ / from).string());
   return sync_folder(path_);
 }
 
 Status NativeFolder::remove(const std::string& file) {
+  RETURN_IF_ERROR(lock_.hold());
   const fs::path path = path_ / file;
   // On a read-only file system, unlink fails even for a file that is not there.
   if (::access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR)) return ok();

@@ -2,12 +2,13 @@
 
 #include <filesystem>
 
+#include "agent/daemon/path_lock.h"
 #include "agent/host/folder.h"
 
 namespace caravan {
 
 // A folder of the file system. It is made when the first file is written, so an agent can start
-// where it cannot write.
+// where it cannot write. While another agent has it, everything fails.
 class NativeFolder final : public Folder {
  public:
   // Removes what a crash left half written.
@@ -22,6 +23,7 @@ class NativeFolder final : public Folder {
 
  private:
   const std::filesystem::path path_;
+  PathLock lock_;
 };
 
 }  // namespace caravan

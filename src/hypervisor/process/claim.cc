@@ -143,6 +143,23 @@ Result<bool> HostClaim::shared_beyond(const std::set<Place>& known, const Fd& fi
   return locked_by_others(file, first, places + kPlaces);
 }
 
+std::set<HostClaim::Place> HostClaim::places_of_strangers() const {
+  std::set<Place> places;
+  const Result<Fd> folder = open_folder(folder_);
+  if (!folder.ok()) return places;
+  std::vector<std::pair<int64_t, int64_t>> ranges = {
+      {0, agents_byte_}, {agents_byte_ + 1 + kPlaces, kHosts * (1 + kPlaces)}};
+  while (!ranges.empty()) {
+    const auto [first, end] = ranges.back();
+    ranges.pop_back();
+    if (const std::optional<int64_t> byte = find_lock(*folder, first, end).value_or(std::nullopt)) {
+      places.insert(static_cast<Place>(*byte % (1 + kPlaces) - 1));
+      ranges.insert(ranges.end(), {{first, *byte}, {*byte + 1, end}});
+    }
+  }
+  return places;
+}
+
 Status another_agent() {
   return error(Code::kAlreadyExists,
                "this host already has an agent: another agent of this host is still there; end it "

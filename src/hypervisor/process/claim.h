@@ -48,6 +48,8 @@ class HostClaim {
   Result<std::vector<Fd>> share_for(int region_file) const;
   // Whether any process holds a share for another place than these.
   Result<bool> shared_beyond(const std::set<Place>& known) const;
+  // Those of other hosts' guests that have a share in the state folder.
+  std::set<Place> places_of_strangers() const;
 
  private:
   HostClaim(std::string token, std::filesystem::path folder, Marks marks, Fd file);

@@ -239,21 +239,6 @@ class Scan {
   std::set<HostClaim::Place> places_;
 };
 
-// Repeats `attempt` while what stands in its way may pass.
-Status persist(const Search& search, const std::function<Status()>& attempt) {
-  const Instant began = Clock::now();
-  for (bool told = false;;) {
-    Status status = attempt();
-    if (status.ok() || absl::IsFailedPrecondition(status)) return status;
-    const Duration waited = Clock::now() - began;
-    if (waited > (absl::IsAlreadyExists(status) ? kPatienceWithAgent : kPatienceWithGuests))
-      return status;
-    if (waited > 1s && !std::exchange(told, true)) spdlog::warn("waiting: {}", message_of(status));
-    // By chance, since two agents that ask for the claim at once are both refused.
-    if (!search.pause(20ms + std::chrono::milliseconds(fresh_seed() % 50))) return status;
-  }
-}
-
 void kill_sweepers(const std::string& token) {
   for (const pid_t pid : all_processes()) {
     const auto is_one = [&] {
@@ -294,6 +279,19 @@ Result<std::map<pid_t, std::string>> namesakes_of(const std::string& host) {
   return tokens;
 }
 
+std::string as_the_kernel_names(const std::filesystem::path& path) {
+  std::error_code none;
+  return std::filesystem::weakly_canonical(std::filesystem::absolute(path, none), none);
+}
+
+// The process of a VM that has left may stay a while.
+bool has_left(pid_t pid) {
+  Result<Fd> file = reopen(pid, kRegionFd);
+  if (!file.ok()) return false;
+  Result<GuestRegion> region = GuestRegion::map(*std::move(file));
+  return region.ok() && AgentArea::of(*region).metadata.standing == Standing::kGone;
+}
+
 bool prints_to(pid_t pid, const std::string& path) {
   std::error_code none;
   const std::string output = std::filesystem::read_symlink(fmt::format("/proc/{}/fd/2", pid), none);
@@ -303,9 +301,7 @@ bool prints_to(pid_t pid, const std::string& path) {
 Result<std::string> recover_token_once(const HostTraits& host, const Search& search) {
   ASSIGN_OR_RETURN(const std::set<HostClaim::Tag> tags, HostClaim::tags_under(search.marks));
   ASSIGN_OR_RETURN(const auto namesakes, namesakes_of(host.name));
-  std::error_code none;
-  const std::string log =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(host.log, none), none);
+  const std::string log = as_the_kernel_names(host.log);
   for (const auto& [pid, token] : namesakes) {
     if (prints_to(pid, log)) return token;
   }
@@ -322,6 +318,46 @@ Result<std::string> recover_token_once(const HostTraits& host, const Search& sea
 }
 
 }  // namespace
+
+Status persist(const Search& search, const std::function<Status()>& attempt) {
+  const Instant began = Clock::now();
+  for (bool told = false;;) {
+    Status status = attempt();
+    if (status.ok() || absl::IsFailedPrecondition(status)) return status;
+    const Duration waited = Clock::now() - began;
+    if (waited > (absl::IsAlreadyExists(status) ? kPatienceWithAgent : kPatienceWithGuests))
+      return status;
+    if (waited > 1s && !std::exchange(told, true)) spdlog::warn("waiting: {}", message_of(status));
+    // By chance, since two agents that ask for the claim at once are both refused.
+    if (!search.pause(20ms + std::chrono::milliseconds(fresh_seed() % 50))) return status;
+  }
+}
+
+Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& log) {
+  std::set<HostClaim::Place> places = claim.places_of_strangers();
+  const std::string output = as_the_kernel_names(log);
+  const std::string folder = log.parent_path();
+  for (const pid_t pid : all_processes()) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
+    if (words.size() < 5 || words[1] != "--agent" || words[2] == claim.token() ||
+        words[3] != "--vm")
+      continue;
+    const Result<struct stat> region = status_of(pid, kRegionFd);
+    if (!region.ok()) continue;
+    const bool belongs = places.erase(static_cast<HostClaim::Place>(region->st_ino)) > 0 ||
+                         (prints_to(pid, output) && in_our_network(pid));
+    if (!belongs || has_left(pid) || !status_of(pid, kRegionFd).ok()) continue;
+    return error(Code::kFailedPrecondition,
+                 "the state folder {0} belongs to host '{1}', whose VM {2} is still on this "
+                 "machine; start its agent under the name {1}, and drain it before you rename it",
+                 folder, words[2].substr(0, words[2].rfind('-')), words[4]);
+  }
+  if (places.empty()) return ok();
+  return error(Code::kInternal,
+               "a VM of another host has the state folder {}: it is still ending, or is of another "
+               "user or another namespace of processes",
+               folder);
+}
 
 Result<Orphans> find_orphans(const std::string& token, const Search& search) {
   std::optional<Orphans> orphans;

@@ -44,6 +44,13 @@ struct Orphans {
 // that is ending, and for processes that are starting or ending.
 Result<Orphans> find_orphans(const std::string& token, const Search& search);
 
+// FAILED_PRECONDITION while a VM of another host has a share in the state folder, or prints to that
+// `log`, or did until the folder was wiped. It looks once.
+Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& log);
+
+// Repeats `attempt` while what stands in its way may pass.
+Status persist(const Search& search, const std::function<Status()>& attempt);
+
 // What an agent knows of its host without a token.
 struct HostTraits {
   std::string name;

@@ -1,0 +1,64 @@
+"""A state folder belongs to one host and one agent."""
+
+import shutil
+import signal
+
+import pytest
+from harness import FAILED, GuestClient, free_address, wait_until
+from test_templates import file_of, generate
+
+
+def create(cluster, host="a"):
+    generate(cluster, "web", host)
+    flags = ("--host", host, "--template", "web", "--writes-per-s", 0)
+    return cluster.cli("vm", "create", f"on-{host}", *flags)
+
+
+def refusal_of(cluster, name, folder):
+    cluster.cli("certs", "issue", cluster.certs, "--host", name)
+    flags = ("--name", name, "--memory", "64MiB", "--listen", free_address(), "--state-dir", folder)
+    with cluster.cli.daemon(cluster.directory / "refused", "agent", *flags) as agent:
+        wait_until(lambda: not agent.running() or "listening on" in agent.log(), "its verdict")
+        assert not agent.running() and agent.exit_code() != 0
+        return agent.log()
+
+
+def link(cluster, path, target):
+    (cluster.directory / path).parent.mkdir(parents=True)
+    (cluster.directory / path).symlink_to(target)
+
+
+@pytest.mark.parametrize("folder", ["kept", "moved", "wiped"])
+def test_a_host_is_renamed_only_once_its_vms_have_left(cluster, folder):
+    a, _ = cluster.add_hosts("a", "b")
+    vm = create(cluster)
+    a.kill_agent(signal.SIGTERM)
+    path = a.state_dir.rename(a.directory / "moved") if folder == "moved" else a.state_dir
+    if folder == "wiped":
+        shutil.rmtree(path)
+    assert "belongs to host 'a', whose VM on-a" in refusal_of(cluster, "early", path)
+    assert GuestClient(vm["address"])("PING")
+
+    a.start()
+    cluster.cli("drain", "a", "--to", "b")
+    a.kill_agent(signal.SIGTERM)
+    link(cluster, "oslo/state", path)
+    cluster.add_host("oslo")
+
+
+def test_a_second_agent_is_refused_the_folder(cluster):
+    a = cluster.add_host("a")
+    link(cluster, "b/state", a.state_dir)
+    assert "another agent is using" in refusal_of(cluster, "b", cluster.directory / "b/state")
+
+
+def test_one_file_is_not_two_copies(cluster):
+    a = cluster.add_host("a")
+    generate(cluster, "web", "a")
+    link(cluster, "b/state/templates", a.state_dir / "templates")
+    cluster.add_host("b")
+    copy = ("template", "copy", "web", "--to", "b")
+    assert "another agent is using" in cluster.cli(*copy, expect=None)["error"]
+    cluster.cli("template", "delete", "web", "--host", "b", expect=None)
+    cluster.cli("template", "delete", "web", "--host", "a", expect=FAILED)
+    assert file_of(a).exists()

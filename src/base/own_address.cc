@@ -107,6 +107,11 @@ OwnAddresses& own_addresses() {
   return addresses;
 }
 
+bool is_of_this_machine(Endpoint address) {
+  return address.is_loopback() ||
+         std::ranges::count(read_attachments(), address.with_port(0), &Attachment::address) > 0;
+}
+
 std::optional<Endpoint> source_towards(Endpoint peer, Endpoint own) {
   if (own.is_wildcard() || own.is_ipv6() != peer.is_ipv6() ||
       own.is_loopback() != peer.is_loopback()) {

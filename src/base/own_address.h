@@ -18,6 +18,9 @@ struct OwnAddresses {
 // Set them before any thread exists.
 OwnAddresses& own_addresses();
 
+// Whether an interface here has that IP address. That it can be bound does not show so.
+bool is_of_this_machine(Endpoint address);
+
 // `own` with any port, unless a connection from there to `peer` may get no answer: they are of
 // different families, `own` is on loopback, the machine is on a network with `peer` that `own`
 // is not on, or the route leaves by an interface that does not have `own`.

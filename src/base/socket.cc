@@ -60,8 +60,6 @@ Result<PortRange> PortRange::parse(std::string_view text) {
   return invalid("'{}' is not a range of ports: try one like 16384-32767", text);
 }
 
-bool is_of_this_machine(Endpoint address) { return reserve_port(address.with_port(0)).ok(); }
-
 Result<Fd> reserve_port(Endpoint endpoint) {
   ASSIGN_OR_RETURN(Fd socket, new_socket(endpoint));
   SocketAddress address = endpoint.to_sockaddr();

@@ -19,8 +19,6 @@ struct PortRange {
   uint16_t last;
 };
 
-bool is_of_this_machine(Endpoint address);
-
 // Keeps a port from everybody else, and refuses connections to it.
 Result<Fd> reserve_port(Endpoint endpoint);
 

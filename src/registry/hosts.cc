@@ -73,8 +73,11 @@ std::vector<KeyRange> keys_of_name(const std::string& host) {
 Status check_name_free(const Snapshot& snapshot, const records::Host& host) {
   if (!snapshot.has(keys::alive(host.name()))) return ok();
   const Result<HostEntry> earlier = host_in(snapshot, host.name());
-  // Two agents cannot listen on one address, so one that had ours is gone.
-  if (!earlier.ok() || earlier->record.api_address() == host.api_address()) return ok();
+  if (!earlier.ok()) return ok();
+  // Two agents cannot listen on one address of one network, so one that had ours is gone.
+  if (earlier->record.api_address() == host.api_address() &&
+      earlier->record.network() == host.network())
+    return ok();
   return error(Code::kAlreadyExists,
                "host '{}' already has an agent, at {}; choose another name, or stop that agent "
                "and allow {} s for it to be missed",

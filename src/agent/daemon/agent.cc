@@ -136,6 +136,7 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
   record.set_name(options.name);
   record.set_version(CARAVAN_VERSION);
   record.set_token(orphans.claim.token());
+  record.set_network(this_network());
   record.set_api_address(ports.api_address().to_string());
   record.set_data_address(ports.data_address().to_string());
   record.set_memory_cap_bytes(store.cap() * kPageBytes);
@@ -167,12 +168,16 @@ Result<Incarnation> join_fleet(HostRegistry& registry, const AgentOptions& optio
     return registry.register_host(record);
   };
   Result<Incarnation> self;
+  Instant taken_since = Clock::now();
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
     const Instant deadline = Clock::now() + 7s;
     while ((self = attempt()).status().code() == Code::kAlreadyExists && Clock::now() < deadline)
       std::this_thread::sleep_for(250ms);
-    if (absl::IsAlreadyExists(self.status()) && last_agent_may_be_gone(registry, options))
-      self = error(Code::kUnavailable, "the last agent has yet to be missed");
+    if (!absl::IsAlreadyExists(self.status())) taken_since = Clock::now();
+    if (absl::IsAlreadyExists(self.status()) &&
+        last_agent_may_be_gone(registry, options, Clock::now() - taken_since))
+      self = error(Code::kUnavailable, "the last agent has yet to be missed: {}",
+                   message_of(self.status()));
     return self.status();
   }));
   return self;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/own_address.h"
 #include "base/random.h"
 #include "base/socket.h"
 #include "hypervisor/process/orphans.h"
@@ -95,16 +96,27 @@ Status confirm_token(HostRegistry& registry, const AgentOptions& options, const 
 }
 
 Whereabouts whereabouts_of(Endpoint agent) {
-  if (listen_on(agent.with_port(0)).ok()) return Whereabouts::kThisMachine;
+  if (is_of_this_machine(agent)) return Whereabouts::kThisMachine;
   return connect_to(agent, 1s).ok() ? Whereabouts::kAnswersElsewhere
                                     : Whereabouts::kSilentElsewhere;
 }
 
-bool last_agent_may_be_gone(HostRegistry& registry, const AgentOptions& options) {
+std::string this_network() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::error_code unknown;
+  return boot + ' ' + std::filesystem::read_symlink("/proc/thread-self/ns/net", unknown).string();
+}
+
+bool last_agent_may_be_gone(HostRegistry& registry, const AgentOptions& options,
+                            Duration alive_for) {
+  constexpr Duration kLongestGrace = 1min;
   const Result<HostEntry> known = registry.host(options.name);
   const Result<Endpoint> last =
       known.ok() ? Endpoint::parse(known->record.api_address()) : known.status();
-  return absl::IsUnavailable(last.status()) || (last.ok() && listen_on(*last).ok());
+  if (!last.ok()) return absl::IsUnavailable(last.status());
+  if (known->record.network() != this_network() && alive_for > kLongestGrace) return false;
+  return is_of_this_machine(*last) && listen_on(*last).ok();
 }
 
 Status confirm_machine(HostRegistry& registry, const AgentOptions& options,

@@ -45,9 +45,14 @@ Status confirm_token(HostRegistry& registry, const AgentOptions& options, const 
 enum class Whereabouts { kThisMachine, kAnswersElsewhere, kSilentElsewhere };
 Whereabouts whereabouts_of(Endpoint agent);
 
+// As in records::Host. A machine's clone can have its addresses, but not this.
+std::string this_network();
+
 // Unless etcd does not say, the host's last agent had an address of this machine's at which nobody
-// listens now.
-bool last_agent_may_be_gone(HostRegistry& registry, const AgentOptions& options);
+// listens now. If that was in another network, it has either gone with a reboot, or runs on the
+// machine of which this is a clone. So it must not have been seen `alive_for` long.
+bool last_agent_may_be_gone(HostRegistry& registry, const AgentOptions& options,
+                            Duration alive_for);
 
 // The one rule by which a name passes from one machine to another. Fails if the host's last agent
 // had an address that is not this machine's, and either still answers there, or has left VMs or

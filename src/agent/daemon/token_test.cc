@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/testing.h"
@@ -90,6 +91,30 @@ TEST_F(Namesake, GainsNothingByACopyOfTheStateFolder) {
   remember_token(options_, "token");
   EXPECT_THAT(starts(Whereabouts::kSilentElsewhere),
               FailsWith(Code::kAlreadyExists, "is another machine"));
+}
+
+TEST_F(Namesake, GainsNothingByTheSameAddressInAnotherNetwork) {
+  records::Host record = host_at("b", "127.0.0.1:0");
+  record.set_network("of the original");
+  must(registry_.register_host(record));
+  must(registry_.register_host(record));
+  record.set_network(this_network());
+  EXPECT_THAT(registry_.register_host(record), FailsWith(Code::kAlreadyExists, "has an agent"));
+
+  HostRegistry clone("b", calls_.channel());
+  EXPECT_TRUE(last_agent_may_be_gone(clone, {.name = "b"}, 10s));
+  EXPECT_FALSE(last_agent_may_be_gone(clone, {.name = "b"}, 2min));
+}
+
+TEST(Whereabouts, AnAddressThatCanBeBoundNeedNotBeThisMachines) {
+  std::optional<Whereabouts> found;
+  std::thread([&] {
+    if (::unshare(CLONE_NEWNET) == 0 &&
+        (std::ofstream("/proc/sys/net/ipv4/ip_nonlocal_bind") << 1).flush())
+      found = whereabouts_of(must(Endpoint::parse("192.0.2.1:7400")));
+  }).join();
+  if (!found) GTEST_SKIP() << "it needs the right to make a network";
+  EXPECT_EQ(found, Whereabouts::kSilentElsewhere);
 }
 
 TEST(Token, DiffersBetweenContainersThatAgreeInAllElse) {

@@ -1,21 +1,16 @@
 """A secured cluster of release 0.1.0 opens whole by the steps in CHANGELOG.md, while its VMs serve.
-
-The release's own programs are in $CARAVAN_RELEASED_BIN, which `./dev cluster` builds.
 """
 
-import os
 import re
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
-from harness import FAILED, ROOT, Cli, Daemon, GuestClient, Members, Writers
+from harness import FAILED, Cli, Daemon, GuestClient, Members, Writers
 from harness import apply_herd, wait_until
 from harness.intruder import decoded
-
-RELEASED = Path(os.environ.get("CARAVAN_RELEASED_BIN", ROOT / "build-released/build/bin"))
+from harness.package import RELEASED
 
 
 def bare_etcd(name, member, peers, certs):

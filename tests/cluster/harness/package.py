@@ -1,11 +1,15 @@
 """The Debian package, and what its systemd unit says."""
 
 import configparser
+import os
+from pathlib import Path
 
 from .cli import BIN, ROOT
 from .daemon import output_of
 
 UNIT = "lib/systemd/system/caravan-agent.service"
+# The programs of release 0.1.0, which `./dev cluster` builds.
+RELEASED = Path(os.environ.get("CARAVAN_RELEASED_BIN", ROOT / "build-released/build/bin"))
 
 
 def build_package(folder):

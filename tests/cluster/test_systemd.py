@@ -1,0 +1,120 @@
+"""Nothing that is done to the agent's unit or to the package ends a VM, under a real systemd."""
+
+import os
+import shutil
+
+import pytest
+from harness import BIN, ROOT, output_of, wait_until
+from harness.documents import commands_by_heading
+from harness.package import RELEASED
+from harness.systemd import SystemdMachine
+
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="it needs root, to boot a machine"),
+    pytest.mark.xdist_group("systemd"),  # So the packages are built once.
+]
+
+INSTALL = "dpkg --force-confold -i /srv/new/*.deb"
+REMOVE = "dpkg --remove caravan"
+MEMBER = 'name = "one"\nlisten = "127.0.0.1:2379"\nmembers = "one=127.0.0.1:2380"'
+
+
+@pytest.fixture(scope="module")
+def packages(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("packages")
+    output_of(ROOT / "packaging/build-deb", BIN, folder / "new")
+    output_of(RELEASED / "../../packaging/build-deb", RELEASED, folder / "released")
+    shutil.copy(BIN / "caravan", folder)
+    yield folder
+    shutil.rmtree(folder)
+
+
+@pytest.fixture
+def machine(tmp_path, packages):
+    with SystemdMachine(tmp_path, packages) as machine:
+        machine("/srv/caravan certs init /root/certs")
+        machine("/srv/caravan certs issue /root/certs --etcd-address 127.0.0.1")
+        yield machine
+
+
+def steps_for(heading):
+    variables = "CERTS=/root/certs ETCD=https://127.0.0.1:2379 NAME=a MEMORY=64MiB"
+    commands = commands_by_heading("docs/install.md")[heading]
+    return f"{variables} LISTEN=127.0.0.1:7400\n{commands}"
+
+
+def wait_for_agent(machine):
+    def answers():
+        pid = int(machine("systemctl show -P MainPID caravan-agent"))
+        return pid and (machine.caravan("host show a") or {}).get("pid") == pid
+
+    wait_until(answers, "the unit's agent")
+
+
+def make_a_host(machine):
+    wait_until(lambda: machine.run(steps_for("Each operator")).returncode == 0, "the member")
+    machine(steps_for("Each host"))
+    wait_for_agent(machine)
+    machine("caravan template create web --host a --size 1MiB")
+
+
+def make_a_vm(machine, name):
+    """Returns a function that says whether it still serves what was written to it."""
+    address = machine.caravan(f"vm create {name} --host a --template web")["address"]
+    client = f"redis-cli -u redis://{address}"
+    assert machine(f"{client} SET 0 kept") == "OK\n"
+    return lambda: machine.run(f"{client} GETRANGE 0 0 3").stdout == "kept\n"
+
+
+def test_vms_outlive_all_that_is_done_to_the_unit_and_the_package(machine):
+    machine(f"{INSTALL}; echo '{MEMBER}' >/root/member.toml")
+    serve = "etcd serve --config /root/member.toml --certs /root/certs --data-dir /root/etcd"
+    machine(f"systemd-run /srv/caravan {serve}")
+    make_a_host(machine)
+    vms = []
+    for deed, undoing in {
+        "systemctl mask --now caravan-agent": "systemctl unmask caravan-agent",
+        "systemctl kill caravan-agent": "",
+        "systemctl kill -s KILL caravan-agent": "",
+        f"{REMOVE}; ! pgrep -f '^/usr/bin/caravan agent'": INSTALL,
+    }.items():
+        vms.append(make_a_vm(machine, f"v{len(vms)}"))  # The earlier ones have been adopted.
+        machine(deed)
+        machine(f"{undoing}\nsystemctl restart caravan-agent")
+        wait_for_agent(machine)
+        assert all(serves() for serves in vms), deed
+        assert [vm["state"] for vm in machine.caravan("vm list")] == ["running"] * len(vms)
+
+
+def test_an_upgrade_shelters_the_vms_of_the_release_and_strands_no_member(machine):
+    machine("dpkg -i /srv/released/*.deb")
+    url, certs = "https://127.0.0.1:2379", "/root/certs"
+    machine(
+        f"systemd-run etcd --data-dir /root/etcd --{{listen,advertise}}-client-urls={url}"
+        f" --cert-file {certs}/etcd.crt --key-file {certs}/etcd.key"
+    )
+    make_a_host(machine)
+    serves = make_a_vm(machine, "old")
+
+    guard = "/etc/systemd/system/etcd.service.d/guard.conf"
+    machine(f"install -D /usr/share/caravan/etcd-guard.conf {guard}")
+    assert f"move {guard} aside" in machine.run(INSTALL).stderr
+    assert "0.1.0" in machine("test -x /usr/libexec/caravan/etcd-guard; caravan --version")
+
+    machine(f"rm {guard}; {INSTALL}")
+    machine("systemctl kill -s KILL caravan-agent; systemctl mask --now caravan-agent")
+    assert serves()
+    assert "caravan-vms.slice" in machine(
+        "cat /proc/$(pgrep -f 'caravan-guest .*--vm [o]ld')/cgroup"
+    )
+
+
+def test_a_member_runs_in_its_unit_and_keeps_the_package_from_being_removed(machine):
+    machine(INSTALL)
+    files = "/root/certs/{ca.crt,ca.crl,etcd.crt,etcd.key}"
+    machine(f"install -D -o etcd -m 600 -t /etc/caravan/etcd {files}")
+    machine(f"echo '{MEMBER}' >>/etc/caravan/etcd.toml; systemctl enable --now caravan-etcd")
+    make_a_host(machine)
+    assert "is a member of etcd" in machine.run(REMOVE).stderr
+    assert make_a_vm(machine, "v")()
+    machine(f"systemctl disable --now caravan-etcd; {REMOVE}")

@@ -219,11 +219,12 @@ void Source::hear_of_progress(const wire::Heartbeat& heartbeat) {
     advanced_at_ = now();
 }
 
+// Whether it is an audit or etcd's answer that does not come, the clients see the same silence.
 bool Source::stalled() const {
   if (!may_be_nearby() || now() - advanced_at_ <= longest_lease()) return false;
   return std::ranges::any_of(terms().all_guests(), [&](GuestIndex guest) {
     const auto* const lent = std::get_if<source_loan::Lent>(&protocol_.loan(guest));
-    return lent != nullptr && !lent->has_leave && !lender_.audited(guest);
+    return lent != nullptr && !lent->has_leave && lent->standing_until;
   });
 }
 

@@ -112,5 +112,34 @@ TEST_F(Outage, ASourceWithNoFramesForALoanDoesNotLeaveItsGuestsStopped) {
   for (const std::string& vm : vms) EXPECT_TRUE(read(vm, 0)) << vm;
 }
 
+TEST_F(Outage, GuestsWithoutALoanRunWithinASecondThoughTheDestinationStandsStillToo) {
+  fill(source, 0);
+  start(vms, Options::PRECOPY);
+  ASSERT_TRUE(world.await([&] { return count(Kind::kHandover) > 0; }, 5s, 10us));
+  etcd_cuts(source) = 1;
+  Process& agent = destination.agent().process();
+  ++agent.freezes;
+  world.scheduler.sleep(kWithinLease);
+  world.scheduler.thaw(agent);
+  ASSERT_TRUE(copy(vms[0], source).is(Standing::kLent));
+  EXPECT_TRUE(live_on(source, vms, kHomeWithin - kWithinLease));
+  EXPECT_EQ(count(Kind::kDigests), std::ssize(vms));
+  cut_etcd(0);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
+TEST_F(Outage, GuestsWithoutALoanStillCommitIfEtcdIsOnlySlow) {
+  fill(source, 0);
+  std::optional<Time> outage_at;
+  held = [&](const Crossing& crossing) {
+    if (crossing.header.has_handover()) outage_at = world.scheduler.now();
+    etcd_cuts(source) = outage_at && world.scheduler.now() < *outage_at + 800ms;
+    return false;
+  };
+  start(vms, Options::PRECOPY);
+  ASSERT_TRUE(world.await([&] { return move->ending.has_value(); }, 30s, 10ms));
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
 }  // namespace
 }  // namespace caravan::sim

@@ -142,7 +142,7 @@ struct Answered { Guests guests; };        // Each has shown life since its last
 // The source has said that it has this silent guest alive, which is fresh news until then.
 struct Held { GuestIndex guest; Instant until; Duration silent_for; };
 struct PeerRegistry { bool away; };        // As the destination's heartbeats say.
-// On a short path, an audit is due and for a whole lease nothing has brought it nearer.
+// On a short path, a guest has no loan, and for a whole lease nothing has brought its leave nearer.
 struct Stalled {};
 
 // What one machine tells the others.

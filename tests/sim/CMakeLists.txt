@@ -20,13 +20,14 @@ add_executable(simulate main.cc)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 target_link_libraries(simulate PRIVATE caravan::sim CLI11::CLI11)
 
-# A seed takes some 20 ms, and ten times that under the address sanitizer.
+# A seed takes some 20 ms, and ten times that under the address sanitizer. About one in seven
+# restores etcd, and is held to fewer promises from then on.
 if(CARAVAN_SANITIZE)
   add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 500)
   add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 50 --random-planner)
 else()
-  add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 10000 --all-paths)
-  add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 1500 --random-planner)
+  add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 12000 --all-paths)
+  add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 1800 --random-planner)
 endif()
 # Each uses every core, but need not have them to itself.
 set_tests_properties(Simulation.EveryPromiseHolds Simulation.APlannerCanCostOnlyTime

@@ -55,7 +55,7 @@ class Agent final : Platform, HostLock, ProcessBackend {
   void spawn(const char* name, std::function<void()> body) override;
   std::unique_ptr<Wakeup> make_wakeup() override;
   void sleep(Duration duration) override { scheduler_.sleep(duration); }
-  unsigned processors() const override { return 4; }
+  unsigned processors() const override { return 8; }
   uint64_t fresh_seed() override { return scheduler_.dice().bits(); }
   Result<std::shared_ptr<Carrier>> dial(const Peer& peer, const wire::Hello& hello,
                                         size_t bulk_streams) override;

@@ -45,6 +45,7 @@ Chaos::Chaos(World& world) : world_(world) {
   };
   for (uint32_t kinds = dice_.between(1, 6); kinds > 0; --kinds) faults_.push_back(dice_.pick(all));
   if (restores_) faults_.resize(2 * faults_.size(), {"restore etcd under", &Chaos::restore_etcd});
+  world.etcd.let_members_fail();
   world.network.taps.push_back(this);
   world.oracle.on_fate = std::bind_front(&Chaos::decided, this);
   world.etcd.on_step = std::bind_front(&Chaos::step_taken, this);

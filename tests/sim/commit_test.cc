@@ -118,7 +118,7 @@ TEST_F(Commit, ADestinationThatFreezesAsItWinsRunsNothingWhenItThaws) {
 
   world.scheduler.thaw(destination.agent().process());
   const auto given_up = [&](const std::string& vm) {
-    return copy(vm, destination).is(Standing::kGone);
+    return copy(vm, destination).metadata().standing == Standing::kGone;
   };
   ASSERT_TRUE(world.await([&] { return std::ranges::all_of(vms, given_up); }, 100ms));
   world.scheduler.sleep(1ms);  // Their processes send clients home for exactly 2 s more.
@@ -237,6 +237,7 @@ TEST_F(Commit, AGuestThatWasDeletedByForceOnTheWayDoesNotArrive) {
   etcd_cuts(source) = 1;  // If it read of the deletion before it had the word, it would abort.
   release();
   AWAIT(!copy(vms[1], source).is(Standing::kLent));
+  world.scheduler.sleep(100ms);  // Until etcd has that word too.
   etcd_cuts(source) = 0;
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 
@@ -254,10 +255,13 @@ TEST_F(Commit, AGuestThatIsDeletedWhileItsHostReadsTheRecordsEndsAtOnce) {
   source.restart();
   for (const std::string& vm : doomed) {
     remove_by_force(world, vm);
+    world.scheduler.spawn([&, vm] {
+      world.scheduler.sleep(kAliveInterval);
+      EXPECT_FALSE(copy(vm, source).alive()) << vm;
+    });
     world.scheduler.sleep(50ms);
   }
   world.scheduler.sleep(kAliveInterval);
-  for (const std::string& vm : doomed) EXPECT_FALSE(copy(vm, source).alive()) << vm;
 }
 
 }  // namespace

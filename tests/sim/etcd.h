@@ -44,6 +44,7 @@ class Etcd {
     return trouble(host).cuts + trouble(host).timeouts == 0;
   }
 
+  void let_members_fail() { members_.fail = true; }
   // The members start again with that data, and await the `hosts` too. Requests that are on their
   // way still arrive.
   void restore(const Snapshot& snapshot, const std::vector<std::string>& hosts);

@@ -168,7 +168,8 @@ TEST(HeldReplyAtEachPhase, KeepsNoClientWaitingForOverASecond) {
   for (Duration phase{}; phase < kTickInterval; phase += 1ms)
     waited.push_back(DeepQueues().wait_of_a_client(phase));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::ranges::min(waited), 1s), "waited");
-  // The lease and one way through the queue are all that the defect excuses.
+  // One round trip is all that the defect should cost. It is a second defect that it may cost more.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::ranges::max(waited), 1500ms), "waited");
   EXPECT_LT(std::ranges::min(waited), 1475ms);
   EXPECT_LT(std::ranges::max(waited), 1545ms);
 }

@@ -125,8 +125,23 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
   ++etcd_cuts(full);
   AWAIT(copy(vms[0], full).is(Standing::kInDoubt));
 
+  // Heartbeats will wait behind the failure, and the source then soon lends no more. So most of the
+  // busy guest's pages go first.
+  const auto pages_sent = [&] {
+    int pages = 0;
+    count([&](const Crossing& crossing) {
+      for (const auto& list : crossing.header.frames().private_pages()) pages += list.pages_size();
+      return false;
+    });
+    return pages;
+  };
+  const Filter private_pages = std::exchange(held, nothing);
+  AWAIT(pages_sent() >= 10);
+  held = private_pages;
+
   // The destination has no frame for this split, so the page still maps its share there.
   ASSERT_TRUE(write(busy, 0));
+  ASSERT_EQ(count(Kind::kHandover), 1);
   held = every(Kind::kFailing);
   AWAIT(count(Kind::kHandover) == 2);
   EXPECT_FALSE(world.await([&] { return copy(busy, full).may_execute(); }, kWithinLease / 2));

@@ -49,7 +49,7 @@ void Members::run(size_t member) {
     members_.at(member)->tick().IgnoreError();
     check();
     scheduler_.sleep(Presence::kTickInterval);
-    if (away_ || !dice.chance(0.02)) continue;
+    if (!fail || away_ || !dice.chance(0.02)) continue;
     away_ = member;
     scheduler_.sleep(dice.scale(500ms, 12s));
     if (dice.chance(0.5)) members_.at(member) = start();

@@ -24,6 +24,8 @@ class Members {
                              const Presence::Answerer& afresh);
   void restart_all();
 
+  bool fail = false;  // One is away now and then. A script has only the faults that it names.
+
  private:
   static constexpr size_t kCount = 2;
 

@@ -76,7 +76,7 @@ std::string Move::find_change_of_structure(const Machine& machine) const {
     if (life->move != this || copy == nullptr || &copy->machine() != &machine) continue;
     // An operator may revive what an earlier move left behind, of which these frames say nothing.
     const bool came_by_this_move = &machine == destination && !member.round.empty();
-    if (&machine != source && !came_by_this_move) continue;
+    if (life->revived_on == machine.name() && &machine != source && !came_by_this_move) continue;
     // Without sharing a lent guest writes with no fault, so even its copy at home may split unseen.
     const bool keeps_sharing =
         !options.no_sharing() || (&machine == source && !ran_on_loan.contains(life));

@@ -31,6 +31,7 @@ TEST_F(Pause, FailsAndPausesNothingIfAProcessIsFrozenInAStep) {
 
 TEST_F(Pause, LeavesNoGuestStoppedIfItsAgentStandsStillMeanwhile) {
   const Names vms = make_guests(2);
+  for (const std::string& vm : vms) ASSERT_TRUE(read(vm, 0));
   Copy& frozen = copy(vms[1], source);
   ++frozen.process().freezes;
   ASSERT_TRUE(frozen.control().gate.try_enter());

@@ -279,7 +279,7 @@ TEST_P(Resumption, MakesGoodWhatWasLost) {
   start(vms, GetParam() == Kind::kStale ? Options::PRECOPY : Options::POSTCOPY);
   if (GetParam() == Kind::kStale) {
     AWAIT(count(private_page(0)) + count(share(0)) == 1);
-    client(vms[0]).write(0, 1ms);
+    ASSERT_TRUE(write(vms[0], 0));
   }
   AWAIT(count(GetParam()) > 0);
   reset();

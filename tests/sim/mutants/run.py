@@ -101,8 +101,8 @@ class Tests:
 
 
 JUDGES = {
-    "seeds": Seeds(10_000),
-    "random-planner": Seeds(1500, ("--random-planner",)),
+    "seeds": Seeds(12_000),
+    "random-planner": Seeds(1800, ("--random-planner",)),
     "scripted": Tests("sim_test", "tests/sim"),
     "exploration": Tests("explore_test", "tests/explore"),
     "any-policy": Tests("explore_test", "tests/explore", "^AnyPolicy"),

@@ -63,7 +63,13 @@ Result<CpuState> ProcessExecution::parse_state(std::string_view state) {
 Status ProcessExecution::load_state(std::string_view state) {
   ASSIGN_OR_RETURN(const CpuState cpu, parse_state(state));
   set_cpu(cpu);
+  control_.written_elsewhere_by.fill(environment_.now());
   return ok();
+}
+
+void ProcessExecution::note_written_elsewhere(PageNumber page) {
+  if (raw(page) < control_.written_elsewhere_by.size())
+    control_.written_elsewhere_by[raw(page)] = environment_.now();
 }
 
 void ProcessExecution::set_cpu(const CpuState& cpu) {

@@ -22,6 +22,7 @@ class ProcessExecution final : public Execution {
 
   static Result<CpuState> parse_state(std::string_view state);
   void set_cpu(const CpuState& cpu);
+  void note_written_elsewhere(PageNumber page);
 
   std::string_view boot() const override { return region_.boot(); }
   bool alive() const override { return process_ != nullptr; }

@@ -64,6 +64,7 @@ Result<std::unique_ptr<StagedCheckpoint>> RedoLending::stage(std::span<const Pag
 }
 
 void RedoLending::apply(const CpuState& cpu, std::span<const RedoLog::Page> pages) {
+  for (const auto& [page, frame] : pages) execution_.note_written_elsewhere(page);
   RedoLog& redo = AgentArea::of(region_).redo;
   redo.cpu = cpu;
   redo.count = static_cast<uint32_t>(pages.size());

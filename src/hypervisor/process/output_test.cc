@@ -18,7 +18,7 @@ class OutputTest : public testing::Test, public Environment, public ProcessBacke
     for (int batch = 0; batch < 10; ++batch) run();
   }
 
-  Instant now() const override { return {}; }
+  Instant now() const override { return time; }
   void unlocked(absl::FunctionRef<void()> work) override { work(); }
   void yield() override {}
   Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>&) override {
@@ -40,6 +40,7 @@ class OutputTest : public testing::Test, public Environment, public ProcessBacke
     vm->output().seal();
   }
 
+  Instant time{};
   Hypervisor host{*this, FrameStore::create(256).value(), *this};
   const std::shared_ptr<Vm> vm =
       host.create({.name = "vm", .pages = 128, .boot = std::string(kIdle)}).value();
@@ -94,6 +95,19 @@ TEST_F(OutputTest, RetractingKeepsWhatWasReleasedAndSendsEachOtherRequestOn) {
             "+PONG\r\n" + moved + moved + "$30\r\n# Cluster\r\ncluster_enabled:1\r\n\r\n" + moved);
   EXPECT_EQ(client.unsent_bytes(), 0);
   EXPECT_FALSE(client.finished());
+  EXPECT_TRUE(client.was_sent_on());
+}
+
+TEST_F(OutputTest, AWriteFromBeforeAHandoverIsSentBack) {
+  {
+    const Vm::Stop stop(*vm);
+    guest->connection(1).receive("SET 1 old\r\n", now());
+    time += 1s;
+    ASSERT_TRUE(vm->execution().load_state(vm->execution().save_state()).ok());
+    vm->output().release_all();
+  }
+  run();
+  EXPECT_TRUE(guest->connection(1).output().starts_with("-MOVED"));
 }
 
 TEST_F(OutputTest, AGuestThatMissesARetractionClosesItsConnections) {

@@ -130,6 +130,10 @@ struct ControlBlock {
   // changed. The guest then listens there as well, and sets the first.
   SharedEndpoint listens_at;
   SharedEndpoint shall_listen_at;
+
+  // For each page that clients may write: when it last came from another host. The agent writes it
+  // while the guest is stopped.
+  std::array<Instant, 16> written_elsewhere_by{};
 };
 
 static_assert(std::atomic<Instant>::is_always_lock_free);

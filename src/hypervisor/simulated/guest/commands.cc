@@ -105,16 +105,16 @@ ReplyOrFault quit(Words, Mmu&) { return Reply{.bytes = kOk, .last = true}; }
 
 // Redis' tools and libraries send the rest when they connect.
 
-ReplyOrFault select(Words words, Mmu&) {
+Reply select(Words words) {
   return words[1] == "0" ? Reply{kOk} : refusal("a VM has only database 0");
 }
 
-ReplyOrFault client(Words words, Mmu&) {
+Reply client(Words words) {
   if (is_word(words[1], "SETNAME") || is_word(words[1], "SETINFO")) return Reply{kOk};
   return refusal("unknown subcommand '{}'", printable(words[1]));
 }
 
-ReplyOrFault config(Words words, Mmu&) {
+Reply config(Words words) {
   if (!is_word(words[1], "GET")) return refusal("a VM has no settings");
   return Reply{"*2\r\n" + bulk(words[2]).bytes + bulk("").bytes};
 }
@@ -124,16 +124,33 @@ struct Command {
   size_t least_words;
   size_t most_words;
   ReplyOrFault (*run)(Words, Mmu&);
-  std::string_view key_access;  // In Redis' words. Empty unless its second word is a key.
+  std::string_view key_access;      // In Redis' words. Empty unless its second word is a key.
+  Reply (*greet)(Words) = nullptr;  // In place of `run`. An old address answers it too.
+
+  bool takes(Words words) const {
+    return words.size() >= least_words && words.size() <= most_words;
+  }
 };
 
 constexpr Command kCommands[] = {
-    {"GET", 2, 2, get, "readonly"}, {"GETRANGE", 4, 4, get_range, "readonly"},
-    {"SET", 3, 3, set, "write"},    {"SETRANGE", 4, 4, set_range, "write"},
-    {"PING", 1, 2, ping},           {"ECHO", 2, 2, ping},
-    {"QUIT", 1, 1, quit},           {"SELECT", 2, 2, select},
-    {"CLIENT", 2, 4, client},       {"CONFIG", 3, 4, config},
+    {"GET", 2, 2, get, "readonly"},
+    {"GETRANGE", 4, 4, get_range, "readonly"},
+    {"SET", 3, 3, set, "write"},
+    {"SETRANGE", 4, 4, set_range, "write"},
+    {"PING", 1, 2, ping},
+    {"ECHO", 2, 2, ping},
+    {"QUIT", 1, 1, quit},
+    {"SELECT", 2, 2, nullptr, {}, select},
+    {"CLIENT", 2, 4, nullptr, {}, client},
+    {"CONFIG", 3, 4, nullptr, {}, config},
 };
+
+const Command* command_of(const Request& request) {
+  if (!request.violation.empty()) return nullptr;
+  const auto* const found = std::ranges::find_if(
+      kCommands, [&](const Command& command) { return is_word(request.words[0], command.name); });
+  return found == std::end(kCommands) ? nullptr : found;
+}
 
 // Each command's name, its number of words, its flags, and where its keys are.
 Reply list_commands() {
@@ -176,45 +193,66 @@ Reply reject(const Request& request) {
           .stateless = true};
 }
 
+// What any of the guest's addresses answers, if it takes the guest to be at `node`.
+std::optional<Reply> answer_anywhere(const Request& request, Endpoint node) {
+  if (!request.violation.empty()) return reject(request);
+  const Command* const command = command_of(request);
+  const bool greets = command != nullptr && command->greet != nullptr &&
+                      command->takes(request.words) && !request.oversized;
+  std::optional<Reply> reply =
+      greets ? command->greet(request.words) : describe_cluster(request, node);
+  if (reply) reply->stateless = true;
+  return reply;
+}
+
 }  // namespace
 
 ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
-  if (!request.violation.empty()) return reject(request);
+  if (std::optional<Reply> reply = answer_anywhere(request, address)) return *std::move(reply);
   if (request.oversized) return refusal("a value has at most {} bytes, one page", kPageBytes);
   const Words words = request.words;
-  for (const Command& command : kCommands) {
-    if (!is_word(words[0], command.name)) continue;
-    if (words.size() < command.least_words || words.size() > command.most_words) {
-      return refusal("wrong number of arguments for '{}' command", words[0]);
-    }
-    return command.run(words, memory);
+  const Command* const command = command_of(request);
+  if (command == nullptr) {
+    return refusal("unknown command '{}': try PING, GET, GETRANGE, SET or SETRANGE",
+                   printable(words[0]));
   }
-  // The client would take the commands that follow for failed, so they must not be executed.
-  if (is_word(words[0], "MULTI"))
-    return Reply{.bytes = refusal("a VM has no transactions").bytes, .last = true};
-  if (auto described = describe_cluster(request, address))
-    return Reply{.bytes = std::move(described->bytes), .stateless = true};
-  return refusal("unknown command '{}': try PING, GET, GETRANGE, SET or SETRANGE",
-                 printable(words[0]));
+  if (!command->takes(words))
+    return refusal("wrong number of arguments for '{}' command", words[0]);
+  return command->run(words, memory);
 }
 
 std::optional<uint32_t> page_written_by(const Request& request) {
-  const auto writes = [&](const Command& command) {
-    return command.key_access == "write" && is_word(request.words[0], command.name);
-  };
-  if (request.words.size() < 2 || std::ranges::none_of(kCommands, writes)) return std::nullopt;
+  if (!has_key(request) || command_of(request)->key_access != "write") return std::nullopt;
   const std::optional<uint32_t> page = parse_number<uint32_t>(request.words[1]);
   return page && *page < kClientPages ? page : std::nullopt;
 }
 
-Reply redirect(const Request& request, Endpoint address) {
-  if (!request.violation.empty()) return reject(request);
-  if (auto described = describe_cluster(request, address)) return *std::move(described);
-  return {redirection(address)};
+bool has_key(const Request& request) {
+  const Command* const command = command_of(request);
+  return command != nullptr && !command->key_access.empty() && request.words.size() > 1;
 }
 
-std::string redirection(Endpoint address) {
-  return fmt::format("-MOVED 0 {}\r\n", as_redis_writes(address));
+Reply redirect(const Request& request, Endpoint address, uint16_t slot) {
+  return answer_anywhere(request, address)
+      .value_or(Reply{.bytes = redirection(address, slot), .sends_on = true});
+}
+
+std::string redirection(Endpoint address, uint16_t slot) {
+  return fmt::format("-MOVED {} {}\r\n", slot, as_redis_writes(address));
+}
+
+std::optional<Reply> TransactionFilter::refuse(const Request& request, bool more) {
+  if (!request.violation.empty()) return std::nullopt;
+  const auto is = [&](std::string_view name) { return is_word(request.words[0], name); };
+  if (is("MULTI")) place_ = Place::kInside;
+  if (place_ == Place::kOutside || is("QUIT")) return std::nullopt;
+  if (place_ == Place::kBehind || is("EXEC") || is("DISCARD"))
+    place_ = more ? Place::kBehind : Place::kOutside;
+  const auto say = [](const char* bytes) { return Reply{.bytes = bytes, .stateless = true}; };
+  if (is("MULTI")) return say("-ERR a VM has no transactions\r\n");
+  if (is("EXEC")) return say("-EXECABORT a VM has no transactions, so nothing was executed\r\n");
+  if (is("DISCARD")) return say(kOk);
+  return say("-ERR not executed: it is behind MULTI, which lasts until DISCARD is answered\r\n");
 }
 
 }  // namespace caravan

@@ -17,6 +17,7 @@ struct Reply {
   std::string bytes;
   bool last = false;       // Close the connection after it.
   bool stateless = false;  // It would be the same whatever the guest had done.
+  bool sends_on = false;   // It is MOVED.
 };
 
 // A request that faults has changed nothing, and is to be executed again.
@@ -28,9 +29,23 @@ ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address);
 // The client page that it would write to, if any.
 std::optional<uint32_t> page_written_by(const Request& request);
 
+bool has_key(const Request& request);
+
 // The reply of a guest that is now at `address`. Nothing is executed.
-Reply redirect(const Request& request, Endpoint address);
+Reply redirect(const Request& request, Endpoint address, uint16_t slot);
 // What that is for any request whose reply is not stateless.
-std::string redirection(Endpoint address);
+std::string redirection(Endpoint address, uint16_t slot = 0);
+
+// A VM has no transactions. To close the connection would not stop one, since a client may connect
+// again by itself and send the rest. So each of its requests is refused, wherever the guest is.
+class TransactionFilter {
+ public:
+  // Empty if the request has nothing to do with one. `more` says whether others have come behind
+  // it.
+  std::optional<Reply> refuse(const Request& request, bool more);
+
+ private:
+  enum class Place { kOutside, kInside, kBehind } place_ = Place::kOutside;
+};
 
 }  // namespace caravan

@@ -71,7 +71,8 @@ TEST_F(Commands, NothingIsExecutedAfterQuit) {
 }
 
 TEST_F(Commands, NothingOfATransactionIsExecuted) {
-  EXPECT_EQ(ask("MULTI\r\nSET 1 x\r\nEXEC"), "-ERR a VM has no transactions\r\n");
+  EXPECT_THAT(ask("MULTI\r\nSET 1 x\r\nEXEC\r\nSET 2 x"),
+              testing::MatchesRegex("-ERR a VM has no transactions\r\n(-[^\n]*\n){3}"));
   EXPECT_THAT(harvest(), testing::IsEmpty());
 }
 

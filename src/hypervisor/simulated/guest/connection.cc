@@ -11,14 +11,16 @@ constexpr size_t kMaxBatchBytes = 64 * kKiB;
 
 }  // namespace
 
-void Connection::receive(std::string_view bytes) {
+void Connection::receive(std::string_view bytes, Instant arrived_by) {
   if (input_ended_) return;
+  arrived_by_ = arrived_by;
   input_ += bytes;
   if (!request_) parse_input();
 }
 
-void Connection::hang_up(std::string_view unread) {
+void Connection::hang_up(std::string_view unread, Instant open_at) {
   if (std::exchange(hung_up_, true) || input_ended_) return;
+  was_open_at(open_at);
   const auto count = [&](const Request& request) {
     if (const std::optional<uint32_t> page = page_written_by(request)) ++leftovers_.at(*page);
   };
@@ -37,6 +39,12 @@ void Connection::end_input() {
   input_ended_ = true;
 }
 
+void Connection::back_up(Instant open_at, bool unacknowledged) {
+  was_open_at(open_at);
+  backed_up_ = true;
+  unacknowledged_ = unacknowledged;
+}
+
 void Connection::parse_input() {
   std::string_view rest = std::string_view(input_).substr(input_parsed_);
   request_ = parser_.parse(rest);
@@ -48,6 +56,9 @@ void Connection::parse_input() {
 }
 
 void Connection::answer(Reply reply, uint64_t checkpoint) {
+  sent_on_ |= reply.sends_on;
+  served_ |= !reply.sends_on && has_key(*request_);
+  follows_another_ = has_more();
   unsent_bytes_ += reply.bytes.size();
   if (!output_.empty() && output_.back().checkpoint == checkpoint &&
       output_.back().stateless == reply.stateless &&
@@ -57,19 +68,14 @@ void Connection::answer(Reply reply, uint64_t checkpoint) {
   } else {
     output_.push_back({std::move(reply.bytes), checkpoint, reply.stateless});
   }
-  if (const auto page = hung_up_ && request_ ? page_written_by(*request_) : std::nullopt)
-    leftovers_.at(*page) -= has_leftover(*page) ? 1 : 0;
+  if (const auto page = hung_up_ ? page_written_by(*request_) : std::nullopt)
+    leftovers_.at(*page) -= leftovers_.at(*page) > 0 ? 1 : 0;
   if (reply.last) {
     leftovers_ = {};
     input_ended_ = true;
     input_parsed_ = input_.size();
   }
   parse_input();
-}
-
-void Connection::overtake(uint32_t page) {
-  leftovers_.at(page) = 0;
-  overtaken_.set(page);
 }
 
 void Connection::abandon() {
@@ -80,6 +86,7 @@ void Connection::abandon() {
 void Connection::retract(uint64_t kept, std::string_view instead) {
   for (Batch& batch : output_) {
     if (std::exchange(batch.checkpoint, 0) <= kept || batch.stateless) continue;
+    sent_on_ = true;
     unsent_bytes_ -= batch.bytes.size();
     batch.bytes.clear();
     for (size_t i = 0; i < batch.replies; ++i) batch.bytes += instead;
@@ -94,6 +101,7 @@ std::string_view Connection::output() const {
 
 void Connection::sent(size_t bytes) {
   note_reading();
+  unacknowledged_ = true;
   unsent_bytes_ -= bytes;
   if (output_.front().bytes.erase(0, bytes).empty()) output_.pop_front();
 }

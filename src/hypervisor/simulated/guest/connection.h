@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bitset>
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <list>
@@ -12,6 +10,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/clock.h"
 #include "hypervisor/simulated/guest/commands.h"
 #include "hypervisor/simulated/guest/request_parser.h"
 #include "hypervisor/simulated/scenario/layout.h"
@@ -24,13 +23,17 @@ class Connection {
   // The network's side. Memory is bounded if input is given only while it is wanted.
 
   bool wants_input() const { return input_.empty() && !input_ended_; }
-  void receive(std::string_view bytes);
-  // The client will send no more than `unread`, which is yet to be received. Only the first call
-  // counts.
-  void hang_up(std::string_view unread);
+  bool input_ended() const { return input_ended_; }
+  void receive(std::string_view bytes, Instant arrived_by = kNever);
+  // The client will send no more than `unread`, which is yet to be received. It had not hung up
+  // before `open_at`, and all its bytes had arrived by then. Only the first call counts.
+  void hang_up(std::string_view unread, Instant open_at = {});
   void end_input();
-  // Some of its bytes reached the machine then, by any clock that all connections share.
-  void arrived(std::chrono::nanoseconds time) { last_arrival_ = std::max(last_arrival_, time); }
+  // So much is unread that the client may have hung up behind it, at any time after `open_at`. If
+  // it has yet to acknowledge some replies, that will tell. This lasts until `flow` or `hang_up`.
+  void back_up(Instant open_at, bool unacknowledged);
+  void flow() { backed_up_ = false; }
+  void was_open_at(Instant time) { open_until_ = std::max(open_until_, time); }
 
   std::string_view output() const;  // The next bytes that may leave, if any.
   void sent(size_t bytes);
@@ -40,16 +43,28 @@ class Connection {
   // The guest's side.
 
   const Request* request() const { return request_ ? &*request_ : nullptr; }
+  Instant arrived_by() const { return arrived_by_; }  // It had reached the machine by then.
   bool hung_up() const { return hung_up_; }
-  std::chrono::nanoseconds last_arrival() const { return last_arrival_; }
-  // Whether its client has hung up, and left a write to that client page behind.
-  bool has_leftover(uint32_t page) const { return leftovers_.at(page) > 0; }
+  bool backed_up() const { return backed_up_ && !hung_up_ && !input_ended_; }
+  bool in_doubt() const { return hung_up() || backed_up(); }  // Its client may have given up.
+  Instant open_until() const { return open_until_; }          // At least.
+  // Whether that may yet grow, if no further request is answered.
+  bool may_prove_open() const {
+    return !in_doubt() || (backed_up() && (unacknowledged_ || unsent_bytes_ > 0));
+  }
+  // Whether its client may have hung up, and left a write to that client page behind.
+  bool may_have_leftover(uint32_t page) const { return backed_up() || leftovers_.at(page) > 0; }
+  // Whether it has ever been answered MOVED. Its client may repeat that request at any later time.
+  bool was_sent_on() const { return sent_on_; }
+  bool was_served() const { return served_; }  // With a request that has a key.
+  // Whether request() came together with the one before it, and with any of the one behind it.
+  bool follows_another() const { return follows_another_; }
+  bool has_more() const { return !input_.empty(); }
+  // If this gives a reply, answer with it.
+  std::optional<Reply> refuse_transaction() { return transactions_.refuse(*request_, has_more()); }
   // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
   void answer(Reply reply, uint64_t checkpoint);
   void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
-  // Its leftover writes to that page must not be executed.
-  void overtake(uint32_t page);
-  bool is_overtaken(uint32_t page) const { return overtaken_.test(page); }
   // Drops every request and reply, so that the connection is finished.
   void abandon();
   // Puts `instead` in the place of each reply that waits for a later checkpoint than `kept`.
@@ -73,15 +88,21 @@ class Connection {
   std::optional<Request> request_;
   std::string input_;  // Empty unless there is a request ahead of it.
   size_t input_parsed_ = 0;
-  std::chrono::nanoseconds last_arrival_{};
+  Instant arrived_by_ = kNever;
+  Instant open_until_{};
+  bool backed_up_ = false;
   bool hung_up_ = false;
   bool input_ended_ = false;
   std::array<uint32_t, kClientPages> leftovers_{};
-  std::bitset<kClientPages> overtaken_;
+  TransactionFilter transactions_;
+  bool sent_on_ = false;
+  bool served_ = false;
+  bool follows_another_ = false;
 
   std::list<Batch> output_;
   size_t unsent_bytes_ = 0;
   bool read_more_ = false;
+  bool unacknowledged_ = false;
   uint64_t acknowledged_ = 0;
 };
 

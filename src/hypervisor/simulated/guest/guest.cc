@@ -18,10 +18,17 @@ constexpr int kRequestsPerBatch = 64;
 constexpr size_t kMaxUnsentBytesEach = 8 * kMiB;
 constexpr size_t kMaxUnsentBytesInAll = 16 * kMiB;
 
-// For so long, others wait for the leftovers of a client that takes none of its replies.
-constexpr Duration kReaderPatience = 500ms;
-constexpr const char* kOvertaken =
-    "-ERR not executed: a later write to this page went ahead while replies were unread\r\n";
+// For so long, others wait for the leftovers of a client that is getting nowhere.
+constexpr Duration kPatience = 500ms;
+constexpr const char* kOvertaken = "-ERR not executed: a later write to this page went ahead\r\n";
+
+// A client that is held up in sending, and takes no reply for so long, reads only when it has sent.
+constexpr Duration kDeadlockAfter = 10s;
+constexpr const char* kTooLong =
+    "-ERR not executed, nor is anything behind it: too many replies are unread\r\n";
+
+// For a pipeline to arrive whole, before its connection is closed between any two requests.
+constexpr Duration kPipelineTime = 5s;
 
 // This outlasts any lease, so that clients are sent home before they find the port closed.
 constexpr Duration kOutliveAgentBy = 3s;
@@ -52,9 +59,12 @@ Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& 
       workload_(spec, region.pages()),
       pacer_(spec) {}
 
-Connection& Guest::connection(int id) {
+Connection& Guest::connection(int id, Instant unseen_since) {
   const auto [found, is_new] = clients_.try_emplace(id);
-  if (is_new) found->second.serial = ++clients_ever_;
+  if (is_new) {
+    found->second.serial = ++clients_ever_;
+    found->second.connection.was_open_at(unseen_since);
+  }
   return found->second.connection;
 }
 
@@ -72,9 +82,9 @@ Guest::Effects Guest::run(Instant now) {
   uint64_t moved_to = control_.moved_to;
   if (const Instant until = control_.moved_until; until != Instant{} && now >= until) moved_to = 0;
   if (moved_to != 0) {
-    answer_requests([&](Connection& client) {
-      client.answer(redirect(*client.request(), control_.moved_to_ipv6.named_by(moved_to)), 0);
-      return true;
+    const Endpoint there = control_.moved_to_ipv6.named_by(moved_to);
+    answer_requests(0, [&](const Client& client) {
+      return redirector_.send_on(client.connection, there, now);
     });
   }
   if (control_.gate.may_lapse() && has_come(control_.pause_lapses_at)) control_.gate.lapse();
@@ -91,7 +101,7 @@ Guest::Effects Guest::run(Instant now) {
     const bool had_output = !client.connection.output().empty();
     client.connection.release(acknowledged);
     // Others may have waited for its leftovers, and it may now turn out to take no replies.
-    if (client.connection.hung_up() && !had_output && !client.connection.output().empty())
+    if (client.connection.in_doubt() && !had_output && !client.connection.output().empty())
       effects_.wake_at = now;
   }
 
@@ -113,12 +123,18 @@ void Guest::agent_died(Instant now) {
 }
 
 void Guest::note_arrivals() {
-  ++runs_;
+  moment_ = std::max(now_, moment_ + 1ns);
+  const bool was_serving = std::exchange(serving_, false);
   for (auto& [id, client] : clients_) {
-    if (client.connection.request() != nullptr)
-      client.waits_since = std::min(client.waits_since, runs_);
-    if (client.connection.has_read_more()) client.reading_until = now_ + kReaderPatience;
-    if (client.connection.hung_up()) client.hung_up_in = std::min(client.hung_up_in, runs_);
+    Connection& connection = client.connection;
+    if (!connection.in_doubt()) connection.was_open_at(moment_);
+    const bool proved =
+        std::exchange(client.open_until, connection.open_until()) < connection.open_until();
+    if (proved || !was_serving) client.stuck_since = kNever;
+    if (connection.request() != nullptr) client.waits_since = std::min(client.waits_since, moment_);
+    const bool reads = connection.has_read_more();
+    if (reads) client.reading_until = now_ + kPatience;
+    if (reads || connection.output().empty()) client.deaf_since = now_;
   }
 }
 
@@ -214,79 +230,120 @@ void Guest::serve_clients() {
   const uint64_t next_checkpoint = control_.checkpoints_taken + 1;
   const uint64_t hold_for =
       control_.checkpoints_acknowledged < next_checkpoint ? next_checkpoint : 0;
-  answer_requests([&](Connection& client) {
-    if (control_.gate.closing()) {
-      effects_.wake_at = now_;
-      return false;
-    }
-    ReplyOrFault result = execute(*client.request(), memory_, address_);
-    if (const Fault* const fault = std::get_if<Fault>(&result)) {
-      post(control_.client_faults, fault->access, {&fault->page, 1});
-      return false;
-    }
-    client.answer(std::get<Reply>(std::move(result)), hold_for);
-    if (hold_for > control_.checkpoint_wanted) {
-      control_.checkpoint_wanted = hold_for;
-      effects_.ring_agent |= !control_.polled;
-    }
-    return true;
-  });
+  order_.begin_batch();
+  const size_t unsent = unsent_bytes();
+  for (auto& [id, client] : clients_) {
+    const Connection& connection = client.connection;
+    if (connection.request() == nullptr || !has_room(connection, unsent))
+      client.stuck_since = std::min(client.stuck_since, now_);
+    if (keeps_place(client, unsent)) order_.keep_place_of(connection);
+  }
+  serving_ = true;
+  held_back_ = false;
+  if (answer_requests(hold_for, [&](Client& client) { return serve(client); }) == 0) return;
+  if (held_back_) effects_.wake_at = now_;
+  if (hold_for > control_.checkpoint_wanted) {
+    control_.checkpoint_wanted = hold_for;
+    effects_.ring_agent |= !control_.polled;
+  }
+}
+
+// One that is backed up holds up the writes to all pages, and one that has hung up only its own.
+bool Guest::keeps_place(const Client& client, size_t unsent_in_all) {
+  const Connection& connection = client.connection;
+  if (connection.was_sent_on()) return false;
+  if (connection.backed_up())
+    return client.stuck_since == kNever || !has_come(client.stuck_since + kPatience);
+  return connection.hung_up() && (has_room(connection, unsent_in_all) ||
+                                  connection.output().empty() || !has_come(client.reading_until));
+}
+
+std::optional<Reply> Guest::serve(Client& client) {
+  if (control_.gate.closing()) {
+    effects_.wake_at = now_;
+    return std::nullopt;
+  }
+  const Connection& connection = client.connection;
+  const Request& request = *connection.request();
+  if (connection.was_sent_on() && has_key(request)) return tell_to_reconnect(client);
+
+  const std::optional<uint32_t> page = page_written_by(request);
+  const Instant sent_by = std::min({client.waits_since, moment_, connection.open_until()});
+  const auto stick = [&] {
+    client.stuck_since = std::min(client.stuck_since, now_);
+    if (connection.backed_up()) has_come(client.stuck_since + kPatience);
+    return std::nullopt;
+  };
+  switch (page ? order_.judge(connection, *page, sent_by) : WriteOrder::Verdict::kExecute) {
+    case WriteOrder::Verdict::kRefuse:
+      return Reply{.bytes = kOvertaken, .stateless = true};
+    case WriteOrder::Verdict::kSendBack:
+      return tell_to_reconnect(client);
+    case WriteOrder::Verdict::kAwaitProof:
+      return stick();
+    case WriteOrder::Verdict::kAwaitOthers:
+      held_back_ = true;
+      return std::nullopt;
+    case WriteOrder::Verdict::kExecute:
+      break;
+  }
+  ReplyOrFault result = execute(request, memory_, address_);
+  if (const Fault* const fault = std::get_if<Fault>(&result)) {
+    post(control_.client_faults, fault->access, {&fault->page, 1});
+    return stick();
+  }
+  if (page) order_.note_write(*page, sent_by);
+  return std::get<Reply>(std::move(result));
+}
+
+// Sends a client to the guest's own address. After any MOVED, a request may have been sent behind
+// one that the client has yet to repeat, and only a new connection shows that it was not. A client
+// that ignores this answer gets one by the close, which is put where it is unlikely to break a
+// request.
+Reply Guest::tell_to_reconnect(Client& client) {
+  const Connection& connection = client.connection;
+  client.told_to_reconnect_at = std::min(client.told_to_reconnect_at, now_);
+  Reply reply = redirect(*connection.request(), address_, 0);
+  reply.last = !connection.has_more() && (!connection.follows_another() ||
+                                          now_ >= client.told_to_reconnect_at + kPipelineTime);
+  return reply;
+}
+
+size_t Guest::unsent_bytes() const {
+  size_t unsent = 0;
+  for (const auto& [id, client] : clients_) unsent += client.connection.unsent_bytes();
+  return unsent;
 }
 
 template <typename Answer>
-void Guest::answer_requests(Answer answer) {
-  size_t unsent = 0;
-  for (const auto& [id, client] : clients_) unsent += client.connection.unsent_bytes();
-
+int Guest::answer_requests(uint64_t checkpoint, Answer answer) {
   std::vector<Client*> line;
-  std::vector<Client*> deaf;  // They take no replies, and must hold nobody up for good.
-  std::array<Client::Place, kClientPages> leftovers;  // The earliest for each page.
-  leftovers.fill(Client::last_in(Client::kNotYet));
   for (auto& [id, client] : clients_) {
-    if (client.connection.hung_up() && !has_room(client.connection, unsent) &&
-        !client.connection.output().empty() && has_come(client.reading_until)) {
-      deaf.push_back(&client);
-      continue;
-    }
     if (client.connection.request() != nullptr) line.push_back(&client);
-    for (uint32_t page = 0; client.connection.hung_up() && page < kClientPages; ++page) {
-      if (client.connection.has_leftover(page))
-        leftovers.at(page) = std::min(leftovers.at(page), client.place());
-    }
   }
   std::ranges::sort(line, {}, &Client::turn);
 
+  size_t unsent = unsent_bytes();
   int answered = 0;
-  bool held_back = false;
   for (Client* const client : line) {
     Connection& connection = client->connection;
-    while (connection.request() != nullptr && answered < kRequestsPerBatch &&
-           has_room(connection, unsent)) {
-      const std::optional<uint32_t> page = page_written_by(*connection.request());
-      if (page && leftovers.at(*page) < client->place()) {
-        held_back = true;
-        break;
+    while (connection.request() != nullptr && answered < kRequestsPerBatch) {
+      std::optional<Reply> reply;
+      if (has_room(connection, unsent)) {
+        reply = connection.refuse_transaction();
+        if (!reply) reply = answer(*client);
+      } else if (connection.backed_up() && has_come(client->deaf_since + kDeadlockAfter)) {
+        reply = Reply{.bytes = kTooLong, .last = true, .stateless = true};
       }
-      const size_t others = unsent - connection.unsent_bytes();
-      if (page && connection.is_overtaken(*page)) {
-        connection.answer({.bytes = kOvertaken, .stateless = true}, 0);
-      } else {
-        if (!answer(connection)) break;
-        if (page) note_overtaking(deaf, *client, *page);
-      }
-      unsent = others + connection.unsent_bytes();
-      client->waits_since = Client::kNotYet;
+      if (!reply) break;
+      unsent += reply->bytes.size();
+      connection.answer(*std::move(reply), checkpoint);
+      client->waits_since = client->stuck_since = kNever;
       ++answered;
     }
   }
-  if (answered == kRequestsPerBatch || (held_back && answered > 0)) effects_.wake_at = now_;
-}
-
-void Guest::note_overtaking(std::span<Client* const> others, const Client& writer, uint32_t page) {
-  for (Client* const other : others) {
-    if (other->connection.has_leftover(page) && other->place() < writer.place())
-      other->connection.overtake(page);
-  }
+  if (answered == kRequestsPerBatch) effects_.wake_at = now_;
+  return answered;
 }
 
 // If the line is busy the access is simply tried again, when the agent rings for the earlier fault.

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
-#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
 #include <span>
-#include <tuple>
 #include <utility>
 
 #include "base/clock.h"
@@ -16,8 +13,10 @@
 #include "hypervisor/process/abi/guest_region.h"
 #include "hypervisor/simulated/guest/connection.h"
 #include "hypervisor/simulated/guest/mmu.h"
+#include "hypervisor/simulated/guest/redirector.h"
 #include "hypervisor/simulated/guest/step_pacer.h"
 #include "hypervisor/simulated/guest/workload.h"
+#include "hypervisor/simulated/guest/write_order.h"
 
 namespace caravan {
 
@@ -40,40 +39,33 @@ class Guest {
                                              Endpoint address = {});
 
   // The client that the caller knows as `id`. It connects on first mention.
-  Connection& connection(int id);
+  Connection& connection(int id) { return connection(id, moment_); }
+  // The same for one that may have waited to be accepted, and have hung up, since that instant.
+  Connection& connection(int id, Instant unseen_since);
   void disconnect(int id) { clients_.erase(id); }
 
   // Does one short batch of whatever can be done. Call it after booting, at `wake_at`, when the
   // agent rings, and after moving a connection's bytes. The lease is checked against `now`, so take
-  // that after the last Connection::receive.
+  // that after the last Connection::receive. Each connection counts as open until then, unless it
+  // has been told otherwise.
   Effects run(Instant now);
   // The agent that started it has exited, and is not merely frozen. Call `run` next.
   void agent_died(Instant now);
   void set_address(Endpoint address) { address_ = address; }
 
  private:
-  // A client that gives up on a write hangs up, and may then write again by another connection. Its
-  // first write must not land on its second, so no write overtakes one to the same page that a
-  // client has left behind, or else that one is refused. Apart from that, the request that has
-  // waited longest goes first.
   struct Client {
-    static constexpr uint64_t kNotYet = std::numeric_limits<uint64_t>::max();
-    // A run(), and within that the arrival of its last byte, and then a serial number.
-    using Place = std::tuple<uint64_t, std::chrono::nanoseconds, uint64_t>;
-    static Place last_in(uint64_t run) { return {run, std::chrono::nanoseconds::max(), kNotYet}; }
-
-    std::pair<uint64_t, uint64_t> turn() const { return {waits_since, serial}; }
-    // Its writes wait for those with leftovers whose place is earlier.
-    Place place() const {
-      return hung_up_in == kNotYet ? last_in(waits_since)
-                                   : Place{hung_up_in, connection.last_arrival(), serial};
-    }
+    // The request that has waited longest goes first.
+    std::pair<Instant, uint64_t> turn() const { return {waits_since, serial}; }
 
     Connection connection;
     uint64_t serial = 0;
-    uint64_t waits_since = kNotYet;  // The run() that first saw its present request.
-    uint64_t hung_up_in = kNotYet;
-    Instant reading_until{};  // Unless it takes more of its replies.
+    Instant waits_since = kNever;  // The moment of the run() that first saw its present request.
+    Instant reading_until{};       // Unless it takes more of its replies.
+    Instant deaf_since{};          // It has had replies to take, and has taken none.
+    Instant open_until{};          // Its connection's, as of the last run().
+    Instant stuck_since = kNever;  // It is backed up, and cannot go on although it is its turn.
+    Instant told_to_reconnect_at = kNever;  // For the first time.
   };
 
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);
@@ -89,14 +81,18 @@ class Guest {
   void prepare();
   void take_steps();
   void serve_clients();
+  bool keeps_place(const Client& client, size_t unsent_in_all);
+  std::optional<Reply> serve(Client& client);  // Empty if it must wait.
+  Reply tell_to_reconnect(Client& client);
   bool throttled();
   void post(FaultLine& line, Access access, std::span<const PageNumber> pages);
   void post_pages_to_prepare();
 
-  // Offers one batch of requests to `answer`, which returns false if a connection's must wait.
+  // Offers one batch of requests to `answer`, which gives no reply if a client's must wait. Replies
+  // are held for `checkpoint`. Returns how many there were.
   template <typename Answer>
-  void answer_requests(Answer answer);
-  static void note_overtaking(std::span<Client* const> others, const Client& writer, uint32_t page);
+  int answer_requests(uint64_t checkpoint, Answer answer);
+  size_t unsent_bytes() const;
 
   Endpoint address_;
   ControlBlock& control_;
@@ -105,12 +101,16 @@ class Guest {
   StepPacer pacer_;
   std::map<int, Client> clients_;
   uint64_t clients_ever_ = 0;
-  uint64_t runs_ = 0;
+  WriteOrder order_{control_};
+  Redirector redirector_;
   uint64_t discards_ = control_.discards;     // Those that it has carried out.
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
 
   // Of the current run().
   Instant now_;
+  Instant moment_{};  // The same, except that no two runs have the same.
+  bool serving_ = false;
+  bool held_back_ = false;  // A write waits for another connection.
   Effects effects_;
 };
 

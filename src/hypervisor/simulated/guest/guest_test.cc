@@ -377,7 +377,7 @@ TEST(Guest, ALeftoverThatHasBeenOvertakenIsNeverExecuted) {
   EXPECT_EQ(rig.ask("SET 0 new"), "+OK\r\n");
   std::string replies;
   for (std::string more; !(more = rig.take_output(1)).empty(); rig.run_for(0s)) replies += more;
-  EXPECT_TRUE(replies.ends_with("while replies were unread\r\n+OK\r\n"));
+  EXPECT_TRUE(replies.ends_with("went ahead\r\n+OK\r\n"));
   EXPECT_TRUE(rig.guest->connection(1).finished());
   EXPECT_EQ(rig.ask("GETRANGE 0 0 2"), "$3\r\nnew\r\n");
 }

@@ -1,26 +1,20 @@
 #include "hypervisor/simulated/guest/process.h"
 
-#include <linux/sockios.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <cstring>
 #include <map>
 #include <optional>
 
 #include "base/process.h"
 #include "base/socket.h"
-#include "base/units.h"
 #include "hypervisor/process/abi/doorbell.h"
 #include "hypervisor/process/abi/sweeper_watch.h"
+#include "hypervisor/simulated/guest/client_socket.h"
 #include "hypervisor/simulated/guest/guest.h"
 #include "hypervisor/simulated/guest/listeners.h"
 
@@ -29,52 +23,9 @@ namespace {
 
 // Further clients wait in the listener's backlog until one of these leaves.
 constexpr size_t kMaxClients = 4096;
-constexpr size_t kReadBytes = 16 * kKiB;
 constexpr int kEventsAtOnce = 64;
-constexpr int kAcceptRounds = 3;  // So that a flood of connections keeps nobody waiting.
-
-// A client whose machine has gone would otherwise keep its place for good. This takes 2.5 minutes.
-void notice_if_peer_vanishes(const Fd& socket) {
-  const auto set = [&](int level, int option, int value) {
-    ::setsockopt(socket.get(), level, option, &value, sizeof(value));
-  };
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 60);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set(IPPROTO_TCP, TCP_KEEPCNT, 9);
-}
-
-// Events do not say in which order things happened while the process stood still, but these do.
-void stamp_arrivals(const Fd& socket) {
-  const int on = 1;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof(on));
-}
-
-// As recv, and it tells the connection when the last of those bytes arrived.
-ssize_t read_for(Connection& connection, const Fd& socket, std::span<char> buffer, int flags) {
-  iovec part{.iov_base = buffer.data(), .iov_len = buffer.size()};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
-  msghdr message{.msg_iov = &part,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  const ssize_t bytes = ::recvmsg(socket.get(), &message, flags);
-  const cmsghdr* const stamp = bytes > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
-  if (stamp != nullptr && stamp->cmsg_type == SCM_TIMESTAMPNS) {
-    timespec time{};
-    std::memcpy(&time, CMSG_DATA(stamp), sizeof(time));
-    connection.arrived(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-  }
-  return bytes;
-}
-
-void hang_up(Connection& connection, const Fd& socket) {
-  int size = 0;
-  if (::ioctl(socket.get(), FIONREAD, &size) != 0 || size == 0) return connection.hang_up({});
-  std::string unread(size, '\0');
-  unread.resize(std::max<ssize_t>(read_for(connection, socket, unread, MSG_PEEK), 0));
-  connection.hang_up(unread);
-}
+constexpr Duration kReceiptPoll = 2ms;
+constexpr Duration kAcceptAgainAfter = 100ms;
 
 // Sockets are watched edge-triggered, so one that cannot be served yet never wakes the process.
 class EventLoop {
@@ -88,24 +39,17 @@ class EventLoop {
       return os_error("cannot wait for the agent and for clients");
     }
     watch(kAgentProcessFd, EPOLLIN | EPOLLONESHOT);
-    stamp_arrivals(listeners_.latest());  // For the clients that are yet to be accepted.
+    ClientSocket::stamp_arrivals(listeners_.latest());
     while (true) {
       if (listeners_.follow_host()) {
         guest_.set_address(Endpoint::of_socket(listeners_.latest()));
-        stamp_arrivals(listeners_.latest());
+        ClientSocket::stamp_arrivals(listeners_.latest());
         watch(listeners_.latest().get(), EPOLLIN | EPOLLET);
       }
-      accept_clients();
-      bool received = false;
-      for (auto& [id, client] : clients_) {
-        received |= receive(client);
-        if (client.hung_up && !client.writable) see_if_reading(client);
-      }
-      // The guest must know of every client that hung up before these requests were sent.
-      const bool collected = std::exchange(heard_hang_up_, false) || received;
-      if (collected) hear_of_hang_ups();
+      for (auto& [id, client] : clients_) client.receive(now_);
+      const Instant now = now_ = Clock::now();
+      hear_of_hang_ups();
 
-      const Instant now = Clock::now();
       Guest::Effects effects = guest_.run(now);
       if (effects.ring_agent) agent_doorbell_.ring();
       if (effects.exit) return ok();
@@ -113,24 +57,11 @@ class EventLoop {
       if (orphaned_ && arena_ && !effects.retired)
         effects.wake_at = std::min(effects.wake_at, sweeper_watch_.look(now));
 
-      const bool more = send_and_close() || (collected && clients_waiting_);
-      wait(more ? Duration::zero() : effects.wake_at - now);
+      wait(std::min(send_and_close(), effects.wake_at - now));
     }
   }
 
  private:
-  struct Client {
-    Fd socket;
-    Connection& connection;
-    bool readable = true;
-    bool writable = true;
-    bool hung_up = false;  // The end of its input is somewhere in the socket.
-    bool broken = false;
-    int queued = 0;  // In the socket, when that was last looked at.
-
-    bool can_receive() const { return readable && connection.wants_input(); }
-  };
-
   // Late clients still need their redirect, and a whole group retires at once, so this takes a
   // small share of a processor. Returns when to go on.
   Instant let_go_of_arena(Instant now) {
@@ -147,79 +78,50 @@ class EventLoop {
     return ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0;
   }
 
+  // After an error they are still waiting, although no event will say so again.
   void accept_clients() {
-    while (clients_waiting_ && clients_.size() < kMaxClients) {
+    while (may_accept()) {
       Fd socket = listeners_.accept();
       const int id = socket.get();
       if (!socket) {
-        clients_waiting_ = errno == ECONNABORTED;
+        clients_waiting_ = errno != EAGAIN;
+        if (errno != EAGAIN && errno != ECONNABORTED) accept_at_ = now_ + kAcceptAgainAfter;
       } else if (watch(id, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET)) {
-        notice_if_peer_vanishes(socket);
-        stamp_arrivals(socket);
-        clients_.emplace(id, Client{std::move(socket), guest_.connection(id)});
+        clients_.try_emplace(id, std::move(socket), guest_.connection(id, none_waited_at_));
       }
     }
   }
 
-  // Returns whether it received anything.
-  static bool receive(Client& client) {
-    if (!client.can_receive()) return false;
-    std::array<char, kReadBytes> buffer;
-    const ssize_t bytes = read_for(client.connection, client.socket, buffer, 0);
-    if (bytes > 0) client.connection.receive({buffer.data(), static_cast<size_t>(bytes)});
-    if (bytes == 0) client.connection.end_input();
-    client.broken |= bytes < 0 && errno != EAGAIN;
-    client.readable = bytes == std::ssize(buffer) || (bytes > 0 && client.hung_up);
-    return bytes > 0;
+  bool may_accept() const {
+    return clients_waiting_ && clients_.size() < kMaxClients && now_ >= accept_at_;
   }
 
-  // A full socket says that it has room only once a third of it has gone.
-  static void see_if_reading(Client& client) {
-    int queued = 0;
-    ::ioctl(client.socket.get(), SIOCOUTQ, &queued);
-    if (std::exchange(client.queued, queued) != queued) client.connection.note_reading();
-  }
-
-  // Returns whether it sent anything.
-  static bool send(Client& client) {
-    bool sent = false;
-    while (client.writable && !client.connection.output().empty()) {
-      const std::string_view output = client.connection.output();
-      const ssize_t bytes = ::send(client.socket.get(), output.data(), output.size(), 0);
-      client.broken |= bytes < 0 && errno != EAGAIN;
-      client.writable = bytes > 0;
-      if (bytes > 0) client.connection.sent(bytes);
-      sent |= bytes > 0;
-    }
-    return sent;
-  }
-
-  // Returns whether there is work that no event will announce.
-  bool send_and_close() {
-    bool more = false;
+  // Returns how soon there is work that no event will announce.
+  Duration send_and_close() {
+    Duration soonest = now_ < accept_at_ ? accept_at_ - now_ : Duration::max();
     for (auto next = clients_.begin(); next != clients_.end();) {
       auto& [id, client] = *next++;
-      more |= send(client) && client.connection.request() != nullptr;
-      more |= client.can_receive();
-      if (client.broken || client.connection.finished()) {
+      if (client.send() || client.can_receive() || client.finished()) soonest = {};
+      if (client.awaits_receipt()) soonest = std::min(soonest, kReceiptPoll);
+      if (client.finished()) {
         // Closing is not enough: a socket stays watched while anybody has it, and somebody who
         // lists our descriptors has it for a moment.
         ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, id, nullptr);
         guest_.disconnect(id);
         clients_.erase(int{id});
-        more = clients_waiting_ = true;  // Some may have been left for want of a descriptor.
       }
     }
-    return more;
+    return may_accept() ? Duration::zero() : soonest;
   }
 
-  // Even those of clients that have not been accepted yet.
+  // The guest must know of every client that had hung up by now, even one that is not accepted yet.
   void hear_of_hang_ups() {
     collect_events();
-    for (int round = 0; round < kAcceptRounds && clients_waiting_; ++round) {
-      accept_clients();
-      collect_events();
-    }
+    const size_t known = clients_.size();
+    accept_clients();
+    if (!clients_waiting_) none_waited_at_ = now_;
+    if (clients_.size() > known) collect_events();
+    for (auto& [id, client] : clients_) client.look_for_receipts(now_);
   }
 
   // Those that there are now, at least.
@@ -244,15 +146,7 @@ class EventLoop {
       } else if (listeners_.has(event.data.fd)) {
         clients_waiting_ = true;
       } else {
-        Client& client = clients_.at(event.data.fd);
-        client.readable |= (event.events & EPOLLIN) != 0;
-        client.writable |= (event.events & EPOLLOUT) != 0;
-        client.hung_up |= (event.events & EPOLLRDHUP) != 0;
-        client.broken |= (event.events & (EPOLLERR | EPOLLHUP)) != 0;
-        if (client.hung_up && !client.connection.hung_up()) {
-          hang_up(client.connection, client.socket);
-          heard_hang_up_ = true;
-        }
+        clients_.at(event.data.fd).hear(event.events, now_);
       }
     }
     return count;
@@ -267,8 +161,10 @@ class EventLoop {
   SweeperWatch sweeper_watch_;
   bool orphaned_ = false;  // The agent that started it has ended.
   bool clients_waiting_ = false;
-  bool heard_hang_up_ = false;
-  std::map<int, Client> clients_;  // By socket.
+  Instant now_{};             // Of the latest Guest::run, or of the one that is about to begin.
+  Instant none_waited_at_{};  // To be accepted.
+  Instant accept_at_{};
+  std::map<int, ClientSocket> clients_;  // By socket.
 };
 
 }  // namespace

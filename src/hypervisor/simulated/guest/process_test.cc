@@ -1,7 +1,9 @@
 // The real program, on real sockets, with real clients.
 
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -55,6 +57,43 @@ class Process : public testing::Test, public FakeAgent {
       bytes.append(buffer.data(), count);
     }
     return bytes;
+  }
+
+  static void say(const Fd& socket, std::string_view requests) {
+    EXPECT_EQ(::write(socket.get(), requests.data(), requests.size()), requests.size());
+  }
+
+  static std::string ask(const Fd& socket, std::string_view request) {
+    say(socket, request);
+    std::array<char, 100> reply{};
+    EXPECT_TRUE(wait_for(socket.get(), POLLIN, 1min) &&
+                ::read(socket.get(), reply.data(), reply.size() - 1) > 0);
+    return reply.data();
+  }
+
+  // Sends that request until nothing more fits. Returns how many times.
+  static size_t flood(const Fd& socket, std::string request) {
+    request.resize(999, ' ');
+    request += '\n';
+    size_t times = 0;
+    while (::send(socket.get(), request.data(), request.size(), MSG_DONTWAIT) == 1000) ++times;
+    return times;
+  }
+
+  void give_up_a_flood_of(const std::string& request) const {
+    const Fd socket = must(connect_to(address_, 1min));
+    flood(socket, request);
+    // Until it probes a closed window. Before that, it is the network that holds the rest up.
+    for (tcp_info info{}; info.tcpi_backoff == 0; std::this_thread::sleep_for(5ms)) {
+      socklen_t size = sizeof(info);
+      ASSERT_EQ(::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+    }
+  }
+
+  void freeze() const {
+    siginfo_t stop{};
+    ::kill(pid_, SIGSTOP);
+    ASSERT_EQ(::waitid(P_PID, pid_, &stop, WSTOPPED), 0);
   }
 
   // The guest's end, and its number there. It is empty if this user may not have it.
@@ -117,15 +156,10 @@ TEST_F(Process, AnswersALongPipelineFromAClientThatHasStoppedSending) {
 }
 
 TEST_F(Process, AWriteThatWasGivenUpDoesNotLandOnTheNext) {
-  const auto say = [](const Fd& socket, std::string_view requests) {
-    EXPECT_EQ(::write(socket.get(), requests.data(), requests.size()), requests.size());
-  };
   const Fd first = must(connect_to(address_, 1min));
   say(first, "PING\n");
   ASSERT_TRUE(wait_for(first.get(), POLLIN, 1min));
-  ::kill(pid_, SIGSTOP);
-  siginfo_t stop{};
-  ASSERT_EQ(::waitid(P_PID, pid_, &stop, WSTOPPED), 0);
+  freeze();
 
   // More than the guest reads at once.
   say(first, std::string(20'000, '\n') + "SET 0 old\n");
@@ -139,9 +173,6 @@ TEST_F(Process, AWriteThatWasGivenUpDoesNotLandOnTheNext) {
 }
 
 TEST_F(Process, NorOnOneThatHangsUpLaterWhicheverConnectedOrSpokeFirst) {
-  const auto say = [](const Fd& socket, std::string_view requests) {
-    EXPECT_EQ(::write(socket.get(), requests.data(), requests.size()), requests.size());
-  };
   // Each is the order of connecting, and the digits are those that do so before the freeze.
   for (const std::string_view order : {"12", "21", "1b", "2a", "ab", "ba"}) {
     for (const bool second_speaks_first : {false, true}) {
@@ -151,9 +182,7 @@ TEST_F(Process, NorOnOneThatHangsUpLaterWhicheverConnectedOrSpokeFirst) {
         if (name < 'a') sockets.at(name - '1') = must(connect_to(address_, 1min));
       }
       EXPECT_EQ(redis_cli("SET 0 xxx"), "OK\n");  // It has now accepted those.
-      ::kill(pid_, SIGSTOP);
-      siginfo_t stop{};
-      ASSERT_EQ(::waitid(P_PID, pid_, &stop, WSTOPPED), 0);
+      freeze();
       for (const char name : order) {
         if (name >= 'a') sockets.at(name - 'a') = must(connect_to(address_, 1min));
       }
@@ -169,6 +198,65 @@ TEST_F(Process, NorOnOneThatHangsUpLaterWhicheverConnectedOrSpokeFirst) {
       EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
     }
   }
+}
+
+TEST_F(Process, NorOneWhoseCloseWaitsBehindAFullSocket) {
+  for (const bool frozen : {false, true}) {
+    for (const bool long_again : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} {}", frozen, long_again));
+      EXPECT_EQ(redis_cli("SET 0 xxx"), "OK\n");
+      frozen ? freeze() : control.gate.close();
+      give_up_a_flood_of("SET 0 old");
+      const Fd second = must(connect_to(address_, 1min));
+      say(second, "SET 0 new\n");
+      const size_t more = long_again ? flood(second, "SET 1 new") : 0;
+      ::shutdown(second.get(), SHUT_WR);
+      ::kill(pid_, SIGCONT);
+      if (control.gate.open_and_ring()) guest_doorbell_.ring();
+      EXPECT_EQ(read_to_end(second).size(), 5 * (1 + more));
+      EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
+    }
+  }
+}
+
+TEST_F(Process, NorOneThatWaitsToBeAccepted) {
+  allow_all_descriptors();
+  std::vector<Fd> crowd(4096);
+  for (Fd& socket : crowd) socket = must(connect_to(address_, 1min));
+  const Fd late = must(connect_to(address_, 1min));
+  say(late, "SET 0 old\nSET 1 old\n");
+  ::shutdown(late.get(), SHUT_WR);
+  EXPECT_EQ(ask(crowd[0], "SET 0 new\n"), "+OK\r\n");
+  crowd.pop_back();
+  EXPECT_THAT(read_to_end(late), testing::MatchesRegex("-ERR not executed.*\n\\+OK\r\n"));
+  EXPECT_EQ(ask(crowd[0], "GETRANGE 0 0 2\n"), "$3\r\nnew\r\n");
+}
+
+TEST_F(Process, ServesEveryWriteOfClientsThatFillTheirSocketsAndStopSending) {
+  freeze();
+  std::array<Fd, 4> sockets;
+  std::array<size_t, 4> writes{};
+  for (size_t i = 0; i < sockets.size(); ++i) {
+    sockets.at(i) = must(connect_to(address_, 1min));
+    writes.at(i) = flood(sockets.at(i), "SET 0 any");
+    ::shutdown(sockets.at(i).get(), SHUT_WR);
+  }
+  ::kill(pid_, SIGCONT);
+  for (size_t i = 0; i < sockets.size(); ++i)
+    EXPECT_EQ(read_to_end(sockets.at(i)).size(), 5 * writes.at(i));
+}
+
+TEST_F(Process, AcceptsAClientOnceAnErrorHasPassed) {
+  const Fd first = must(connect_to(address_, 1min));
+  EXPECT_EQ(ask(first, "PING\n"), "+PONG\r\n");
+  rlimit usual{};
+  ASSERT_EQ(::prlimit(pid_, RLIMIT_NOFILE, nullptr, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(::prlimit(pid_, RLIMIT_NOFILE, &none, nullptr), 0);
+  const Fd second = must(connect_to(address_, 1min));
+  EXPECT_EQ(ask(first, "PING\n"), "+PONG\r\n");  // It has now tried to accept the second.
+  ASSERT_EQ(::prlimit(pid_, RLIMIT_NOFILE, &usual, nullptr), 0);
+  EXPECT_EQ(ask(second, "PING\n"), "+PONG\r\n");
 }
 
 TEST_F(Process, AClientThatHasHungUpAndReadsSlowlyKeepsItsPlace) {
@@ -206,6 +294,9 @@ TEST_F(Process, ProbesAClientThatIsSilent) {
   socklen_t size = sizeof(probes);
   ASSERT_EQ(::getsockopt(served.get(), SOL_SOCKET, SO_KEEPALIVE, &probes, &size), 0);
   EXPECT_EQ(probes, 1);
+  int timeout_ms = 0;  // The kernel sends no such probes while a reply is unacknowledged.
+  ASSERT_EQ(::getsockopt(served.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, &size), 0);
+  EXPECT_TRUE(timeout_ms > 0 && timeout_ms * 1ms < 3min);
 }
 
 // Whoever lists a process's descriptors has each of them for a moment.

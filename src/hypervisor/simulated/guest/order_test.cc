@@ -1,0 +1,157 @@
+// Requests run once and in order, wherever they have waited.
+
+#include <gmock/gmock.h>
+
+#include "hypervisor/simulated/guest/arrival.h"
+#include "hypervisor/simulated/guest/testing/rig.h"
+
+namespace caravan {
+namespace {
+
+using testing::EndsWith;
+using testing::StartsWith;
+
+constexpr char kOk[] = "+OK\r\n";
+constexpr char kNew[] = "$3\r\nnew\r\n";
+constexpr char kRefused[] = "-ERR not executed";
+const std::string kAway = "-MOVED 0 127.0.0.9:7000\r\n";
+const std::string kHere = "-MOVED 0 0.0.0.0:0\r\n";
+
+class Order : public testing::Test, public Rig {
+ protected:
+  Order() : Rig("writes_per_s=0 reads_per_s=0") {
+    start();
+    run_for(10s);
+  }
+
+  std::string say(int client, std::string_view requests) {
+    send(requests, client);
+    run_for(0s);
+    return take_output(client);
+  }
+  void lend() { control.moved_to = Endpoint::parse("127.0.0.9:7000")->pack(); }
+  void recall() { control.moved_to = 0; }
+};
+
+TEST_F(Order, NothingRunsBehindARequestThatWasSentOn) {
+  lend();
+  EXPECT_EQ(say(1, "SET 1 a\nSET 1"), kAway);
+  recall();
+  EXPECT_EQ(say(1, " b\nGET 1\nSET 2 c\n"), kHere + kHere + kHere);
+  EXPECT_THAT(harvest(), testing::IsEmpty());
+  EXPECT_FALSE(guest->connection(1).finished());  // More of the pipeline may be on its way.
+  EXPECT_EQ(ask("SET 1 a"), kOk);
+}
+
+TEST_F(Order, AClientThatStaysAfterItWasSentOnIsMadeToConnectAgain) {
+  lend();
+  EXPECT_EQ(say(1, "GET 1\n") + say(2, "GET 1\n"), kAway + kAway);
+  recall();
+  EXPECT_EQ(say(1, "GET 1\n"), kHere);
+  EXPECT_TRUE(guest->connection(1).finished());
+  EXPECT_EQ(say(2, "GET 1\nGET 2\n"), kHere + kHere);
+  run_for(5s);
+  EXPECT_EQ(say(2, "GET 1\nGET 2\n"), kHere + kHere);
+  EXPECT_TRUE(guest->connection(2).finished());
+}
+
+TEST_F(Order, ATransactionIsRefusedToItsEndWhereverTheGuestIs) {
+  lend();
+  EXPECT_THAT(ask("MULTI"), StartsWith("-ERR"));
+  EXPECT_THAT(ask("SET 1 a"), StartsWith(kRefused));
+  recall();
+  EXPECT_THAT(ask("SET 2 a"), StartsWith(kRefused));
+  EXPECT_THAT(ask("EXEC"), StartsWith("-EXECABORT"));
+  EXPECT_THAT(harvest(), testing::IsEmpty());
+  EXPECT_EQ(ask("SET 2 a"), kOk);
+}
+
+TEST_F(Order, AClientFromTheBacklogLosesOnlyTheWritesThatWereOvertaken) {
+  const Instant closed_at = now;
+  run_for(1s);
+  EXPECT_EQ(ask("SET 1 new"), kOk);
+  guest->connection(1, closed_at).hang_up("SET 1 old\nSET 2 old\n");
+  EXPECT_THAT(say(1, "SET 1 old\nSET 2 old\n"), AllOf(StartsWith(kRefused), EndsWith(kOk)));
+  EXPECT_EQ(ask("GETRANGE 1 0 2"), kNew);
+  guest->connection(2, closed_at);
+  EXPECT_EQ(say(2, "SET 1 patient\n"), kOk);
+}
+
+TEST_F(Order, AWriteThatWaitedWhileItsPageWasWrittenOnLoanIsSentBack) {
+  guest->connection(1).receive("SET 2 old\nSET 1 old\n", now);
+  control.written_elsewhere_by[1] = now += 1s;
+  now += 1s;
+  EXPECT_EQ(ask("SET 3 new"), kOk);
+  EXPECT_EQ(take_output(1), kOk + kHere);
+  EXPECT_EQ(ask("SET 1 new"), kOk);
+}
+
+TEST_F(Order, AWriteWaitsForAFullConnectionUntilThatProvesOpen) {
+  Connection& full = guest->connection(1);
+  full.back_up(now, false);
+  control.gate.close();
+  send("SET 1 old\n", 1);
+  run_for(1min);
+  send("SET 1 new\n");
+  open_gate();
+  run_for(100ms);
+  EXPECT_EQ(take_output(1), kOk);
+  EXPECT_EQ(take_output(), "");
+  full.back_up(now, false);
+  run_for(0s);
+  EXPECT_EQ(take_output(), kOk);
+}
+
+TEST_F(Order, APauseUsesUpNoPatienceWithAFullConnection) {
+  guest->connection(1).back_up(now, false);
+  EXPECT_EQ(say(1, "SET 1 old\n"), kOk);
+  run();
+  control.gate.close();
+  run_for(1min);
+  open_gate();
+  EXPECT_EQ(ask("SET 1 new"), "");
+}
+
+TEST_F(Order, AFullConnectionThatWasOvertakenWritesOnlyOnceItProvesOpen) {
+  for (const int client : {1, 2}) {
+    Connection& full = guest->connection(client);
+    full.back_up(now, false);
+    EXPECT_EQ(say(client, "SET 1 old\n"), kOk);
+    send("SET 1 new\n");
+    run_for(1s);
+    EXPECT_EQ(take_output(), kOk);
+    EXPECT_EQ(say(client, "SET 1 old\n"), "");
+    client == 1 ? full.hang_up({}) : full.flow();
+    EXPECT_THAT(say(client, ""), StartsWith(client == 1 ? kRefused : kOk));
+  }
+}
+
+TEST_F(Order, APipelineWhoseClientCannotReadUntilItHasSentEndsWithAnError) {
+  for (int i = 0; i < 3000; ++i) send("GET 1\n", 1);
+  send("SET 1 last\n", 1);
+  guest->connection(1).back_up(now, false);
+  run_for(11s);
+  EXPECT_TRUE(take_output(1).ends_with("too many replies are unread\r\n"));
+  EXPECT_TRUE(guest->connection(1).finished());
+  EXPECT_THAT(harvest(), testing::IsEmpty());
+}
+
+TEST_F(Order, OnlyAClientThatKeepsComingBackByNewConnectionsIsToldItsSlot) {
+  EXPECT_EQ(say(1, "SET 1 a\n"), kOk);
+  lend();
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(say(1, "GET 1\n"), kAway);
+  EXPECT_EQ(say(2, "GET 2\n"), kAway);
+  EXPECT_EQ(say(3, "CLIENT SETNAME shop\nGET 1\n"), "+OK\r\n-MOVED 9842 127.0.0.9:7000\r\n");
+}
+
+TEST(Arrival, KeepsItsOrderIfTheWallClockIsSet) {
+  const Instant first(1h);
+  const Instant second = first + 100ms;
+  for (const Duration step : {-1000s + 0ms, -110ms, 110ms, 1000s + 0ms}) {
+    EXPECT_EQ(time_of_arrival({first, first}, first + step), first);
+    EXPECT_EQ(time_of_arrival({second, second}, second + 5us), second + 5us);
+  }
+}
+
+}  // namespace
+}  // namespace caravan

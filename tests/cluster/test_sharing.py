@@ -178,7 +178,7 @@ def test_a_fault_storm_fetches_each_shared_frame_once(cluster):
     assert 0 < status["shared_fault_requests"] <= status["shared_frames_sent"] <= TEMPLATE_PAGES
     assert status["fault_requests"] < status["faults"]
     written = status["pages_dirtied"] * PAGE
-    assert status["wire_bytes"] <= 1.03 * (status["footprint_bytes"] + written)
+    assert status["wire_bytes"] <= 1.03 * status["footprint_bytes"] + written
     sent = status["shared_frames_sent"] + status["private_pages_sent"]
     assert sent * PAGE <= status["footprint_bytes"] + written
     assert status["pages_verified"] == len(names) * TEMPLATE_PAGES

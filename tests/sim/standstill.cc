@@ -92,9 +92,9 @@ bool Standstill::in_doubt(const Move& move, const Move::Member& member) {
 bool Standstill::stall_is_rightly_unknown(const Move& move, const api::Migration& status) {
   const auto unheard = [&](const Move::Member& member) {
     const std::string& name = member.life->spec.name;
-    // A cancel has put its copy in quarantine, which it may have left since.
-    const bool given_up =
-        move.cancelled && (member.life->latest_on(*move.source).metadata().quarantined ||
+    // A cancel or a restore has put its copy in quarantine, which it may have left since.
+    const bool given_up = (move.cancelled || world_.etcd.restored()) &&
+                          (member.life->latest_on(*move.source).metadata().quarantined ||
                            member.refused || member.life->revived_on == move.source->name());
     const bool gone = std::ranges::count(status.committed_vms(), name) > 0 || given_up ||
                       (!member.round.empty() && !member.life->record);

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/list.h"
+#include "cli/command_line.h"
 #include "cli/vocabulary.h"
 #include "control/client/unsettled.h"
 
@@ -151,8 +152,6 @@ Program::Program()
                   "Default: that of `caravan up`, or of operator.toml")
       ->envname("CARAVAN_ETCD")
       ->transform([](const std::string& urls) { return absl::StrJoin(split_list(urls), ","); })
-      // A script's unset variable must not lead it to whichever cluster is the default.
-      ->check([](const std::string& urls) { return urls.empty() ? "it is empty" : ""; })
       ->type_name("URL[,URL]")
       ->take_last();
   root_.add_option("--certs", settings_.certs, "The folder of certificates")
@@ -195,7 +194,8 @@ void Program::choose_with(CLI::App& command, Action action) {
   command.callback([this, action = std::move(action)] { chosen_ = action; });
 }
 
-Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
+Result<std::optional<Report>> Program::parse(int argc, const char* const* argv) {
+  RETURN_IF_ERROR(check_words(root_, std::span(argv, argc).subspan(1)));
   try {
     root_.parse(argc, argv);
   } catch (const CLI::CallForVersion& version) {
@@ -205,6 +205,13 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
   } catch (const CLI::ParseError& failure) {
     return usage_error(root_, failure);
   }
+  RETURN_IF_ERROR(check_variables(root_));
+  return std::nullopt;
+}
+
+Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
+  ASSIGN_OR_RETURN(const std::optional<Report> help, parse(argc, argv));
+  if (help) return *help;
   const CLI::Option& output = *root_.get_option("--output");
   wants_json_ = !output.empty() && output.as<std::string>() == "json";
   Result<Report> report = chosen_();
@@ -252,6 +259,25 @@ void add_help_command(Program& program) {
   Words& words = program.on<Words>(
       command, [&](const Words& given) { return help_on(program.root(), given); });
   command.add_option("command", words, "The command's words");
+}
+
+void add_all_commands(Program& program) {
+  add_cluster_commands(program);
+  add_certs_commands(program);
+  add_etcd_commands(program);
+  add_agent_command(program);
+  add_host_commands(program);
+  add_template_commands(program);
+  add_vm_commands(program);
+  add_scenario_commands(program);
+  add_migration_commands(program);
+  add_rule_commands(program);
+  add_fleet_commands(program);
+  add_events_command(program);
+  add_web_command(program);
+  add_bench_command(program);
+  add_help_command(program);
+  add_complete_command(program);
 }
 
 Result<Client> connect_with(const Settings& settings) {

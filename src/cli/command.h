@@ -70,6 +70,8 @@ class Program {
     return *flags;
   }
 
+  // Gives a report only if help or the version was asked for.
+  Result<std::optional<Report>> parse(int argc, const char* const* argv);
   // Parses, acts, and prints the report or the error. Gives the exit code.
   int run(int argc, const char* const* argv);
 
@@ -122,5 +124,7 @@ void add_scenario_commands(Program& program);
 void add_template_commands(Program& program);
 void add_vm_commands(Program& program);
 void add_web_command(Program& program);
+
+void add_all_commands(Program& program);
 
 }  // namespace caravan

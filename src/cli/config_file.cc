@@ -42,6 +42,9 @@ Values read_values(TableReader& file, const std::string& key, const CLI::Option&
                               name, key));
     }
     pairs.push_back(fmt::format("{}={}", name, value));
+    if (std::map<std::string, std::string> read;
+        parse_labels(pairs.back(), read).ok() && read.size() > 1)
+      file.check(key, invalid("'{}' reads as several labels: give each its own key", pairs.back()));
   }
   return pairs;
 }

@@ -2,10 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 
 #include "base/ids.h"
 #include "base/json/json.h"
 #include "base/units.h"
+#include "registry/validation.h"
 
 namespace caravan {
 
@@ -24,25 +26,51 @@ Status give(CLI::Option& option, const std::vector<std::string>& values) {
 
 CLI::Validator valid_name(const std::string& kind) {
   const auto check = [kind](std::string& name) {
-    absl::StripAsciiWhitespace(&name);
+    name.erase(0, name.find_first_not_of(' '));
+    name.erase(name.find_last_not_of(' ') + 1);
     return message_of(check_name(kind, name));
   };
   return {check, "", kind};
 }
 
-Status parse_label(const std::string& pair, std::map<std::string, std::string>& labels) {
-  RETURN_IF_ERROR(parse_text(pair).status());
-  const size_t equals = pair.find('=');
-  if (equals == 0 || equals == std::string::npos)
-    return invalid("'{}' is not KEY=VALUE: try one like site=oslo", pair);
-  labels[pair.substr(0, equals)] = pair.substr(equals + 1);
+Status check_label_key(const std::string& key) {
+  if (key.find_first_of("=,") == std::string::npos && printable(key) == key) return ok();
+  return invalid("'{}' is not a key: of the label role=db, that is role", absl::CHexEscape(key));
+}
+
+Status parse_labels(const std::string& text, std::map<std::string, std::string>& labels) {
+  RETURN_IF_ERROR(parse_text(text).status());
+  // It would be read back as other text, and so match nothing.
+  if (printable(text) != text) {
+    return invalid("'{:.80}' has a control character, as from a file with CRLF, or is too long",
+                   absl::CHexEscape(text));
+  }
+  Status malformed = invalid("'{}' is not KEY=VALUE: try one like site=oslo", text);
+  std::vector<std::string> pairs;
+  for (const std::string& piece : std::vector<std::string>(absl::StrSplit(text, ','))) {
+    if (piece.find('=') != std::string::npos) {
+      pairs.push_back(piece);
+    } else if (pairs.empty() || absl::StripAsciiWhitespace(piece).empty()) {
+      return malformed;
+    } else {
+      pairs.back() += "," + piece;
+    }
+  }
+  for (const std::string& pair : pairs) {
+    const size_t equals = pair.find('=');
+    const std::string key(absl::StripAsciiWhitespace(pair.substr(0, equals)));
+    const std::string value(absl::StripAsciiWhitespace(pair.substr(equals + 1)));
+    if (key.empty() || value.empty()) return malformed;
+    if (const std::string& first = labels.try_emplace(key, value).first->second; first != value)
+      return invalid("{} is given twice, as '{}' and '{}', but has one value", key, first, value);
+  }
   return ok();
 }
 
 void add_labels(CLI::App& command, const std::string& flag,
                 std::map<std::string, std::string>& labels, const std::string& help) {
   const auto store = [&labels, flag](const std::vector<std::string>& pairs) {
-    for (const std::string& pair : pairs) reject_unless_ok(flag, parse_label(pair, labels));
+    for (const std::string& pair : pairs) reject_unless_ok(flag, parse_labels(pair, labels));
   };
   command.add_option_function<std::vector<std::string>>(flag, store, help)->type_name("KEY=VALUE");
 }

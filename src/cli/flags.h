@@ -44,8 +44,10 @@ CLI::Option* add_name(CLI::App& command, const std::string& flag, const std::str
   return command.add_option(flag, target, help)->transform(valid_name(kind))->type_name("NAME");
 }
 
-// Adds a KEY=VALUE to `labels`.
-Status parse_label(const std::string& pair, std::map<std::string, std::string>& labels);
+// Adds a KEY=VALUE to `labels`, or several as they are printed: "a=1,b=2". A comma that no KEY=
+// follows is a part of its value. No key may get a second value.
+Status parse_labels(const std::string& text, std::map<std::string, std::string>& labels);
+Status check_label_key(const std::string& key);
 // An option that takes KEY=VALUE, any number of times.
 void add_labels(CLI::App& command, const std::string& flag,
                 std::map<std::string, std::string>& labels, const std::string& help);

@@ -29,22 +29,7 @@ int run(int argc, char** argv) {
   if (argc == 4 && std::string_view(argv[1]) == "--agent" && std::string_view(argv[3]) == "--sweep")
     return caravan::sweep_host(argv[2]).ok() ? 0 : 1;
   caravan::Program program;
-  add_cluster_commands(program);
-  add_certs_commands(program);
-  add_etcd_commands(program);
-  add_agent_command(program);
-  add_host_commands(program);
-  add_template_commands(program);
-  add_vm_commands(program);
-  add_scenario_commands(program);
-  add_migration_commands(program);
-  add_rule_commands(program);
-  add_fleet_commands(program);
-  add_events_command(program);
-  add_web_command(program);
-  add_bench_command(program);
-  add_help_command(program);
-  add_complete_command(program);
+  add_all_commands(program);
   return program.run(argc, argv);
 }
 

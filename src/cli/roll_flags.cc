@@ -24,8 +24,7 @@ Result<uint64_t> parse_limit_ms(const std::string& text) {
 
 Result<std::string> parse_window(const std::string& text) {
   if (text == "always") return "";
-  // A script's unset variable must not lift the window.
-  RETURN_IF_ERROR(Window::parse(text.empty() ? " " : text).status());
+  RETURN_IF_ERROR(Window::parse(text).status());
   return text;
 }
 

@@ -1,5 +1,6 @@
 // caravan rule, and caravan vm label.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include "cli/command.h"
@@ -81,6 +82,9 @@ Result<Report> label(const Client& client, const LabelFlags& flags) {
   if (flags.change.set.empty() && flags.change.removed.empty())
     return invalid("give a label to set, as in role=db, or --remove KEY");
   if (flags.vms.empty()) return invalid("name a VM, as in `caravan vm label db-0 role=db`");
+  for (const std::string& key : flags.change.removed) {
+    if (flags.change.set.contains(key)) return invalid("{} is both set and removed", key);
+  }
   std::vector<records::Vm> vms;
   for (const std::string& name : flags.vms) {
     ASSIGN_OR_RETURN(vms.emplace_back(), client.registry().vm(name));
@@ -112,7 +116,7 @@ void add_label(Program& program, CLI::App& group) {
   const auto sort_out = [&flags](const std::vector<std::string>& words) {
     for (const std::string& word : words) {
       if (word.find('=') != std::string::npos) {
-        reject_unless_ok("label", parse_label(word, flags.change.set));
+        reject_unless_ok("label", parse_labels(word, flags.change.set));
       } else {
         reject_unless_ok("vm", check_name("VM", word));
         flags.vms.push_back(word);
@@ -124,6 +128,11 @@ void add_label(Program& program, CLI::App& group) {
       ->required();
   command.add_option("--remove", flags.change.removed, "Take this label off")
       ->type_name("KEY")
+      ->delimiter(',')
+      ->transform([](const std::string& key) {
+        reject_unless_ok("label", check_label_key(key));
+        return std::string(absl::StripAsciiWhitespace(key));
+      })
       ->allow_extra_args(false);
 }
 

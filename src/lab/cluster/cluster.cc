@@ -1,15 +1,12 @@
 #include "lab/cluster/cluster.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-
 #include <functional>
 #include <thread>
 
 #include "base/process.h"
 #include "base/units.h"
 #include "control/client/hosts.h"
+#include "lab/cluster/folder.h"
 #include "security/authority.h"
 
 namespace caravan {
@@ -18,42 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStartTimeout = 30s;
-
-std::vector<fs::path> entries_of(const fs::path& directory) {
-  std::error_code missing;
-  return {fs::directory_iterator(directory, missing), fs::directory_iterator()};
-}
-
-Status remove_tree(const fs::path& path) {
-  std::error_code failure;
-  fs::remove_all(path, failure);
-  if (!failure) return ok();
-  return error(Code::kInternal, "cannot remove {}: {}", path.string(), failure.message());
-}
-
-// Makes `directory` empty, private and locked, unless a cluster is using it.
-Result<Fd> claim(const fs::path& directory) {
-  RETURN_IF_ERROR(make_folder(directory));
-  ASSIGN_OR_RETURN(Fd lock, open_file(directory, O_RDONLY | O_DIRECTORY));
-  if (::fchmod(lock.get(), S_IRWXU) != 0) {
-    return as_invalid(os_error("cannot make {} private", directory.string()));
-  }
-  bool in_use = ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0;
-  for (const fs::path& entry : entries_of(directory)) {
-    if (std::optional<Daemon> daemon = Daemon::adopt(entry)) {
-      daemon->detach();
-      in_use = true;
-    }
-  }
-  if (in_use) {
-    return error(Code::kAlreadyExists,
-                 "a cluster is already running in {}: end it with `caravan down`, or set "
-                 "CARAVAN_HOME to another folder for a second one",
-                 directory.string());
-  }
-  for (const fs::path& entry : entries_of(directory)) RETURN_IF_ERROR(remove_tree(entry));
-  return lock;
-}
 
 Result<Endpoint> free_endpoint(const std::string& ip) {
   ASSIGN_OR_RETURN(const Endpoint any_port, Endpoint::parse(ip + ":0"));
@@ -83,7 +44,7 @@ Status wait_until_ready(const std::string& name, const Daemon& daemon,
 
 Result<std::unique_ptr<Cluster>> Cluster::start(const ClusterOptions& options) {
   const fs::path directory = fs::absolute(options.directory);
-  ASSIGN_OR_RETURN(Fd lock, claim(directory));
+  ASSIGN_OR_RETURN(Fd lock, claim_cluster_folder(directory));
   std::unique_ptr<Cluster> cluster(new Cluster(directory, std::move(lock)));
   cluster->other_build_ = options.other_build;
   cluster->settings_.insecure = options.insecure;
@@ -194,13 +155,13 @@ Cluster::~Cluster() {
   page_.reset();
   agents_.clear();
   etcd_.reset();
-  if (!detached_) remove_tree(directory_).IgnoreError();
+  if (!detached_) erase_cluster_folder(directory_).IgnoreError();
 }
 
 Result<bool> Cluster::destroy(const fs::path& directory) {
-  const std::vector<fs::path> entries = entries_of(directory);
+  ASSIGN_OR_RETURN(const std::vector<fs::path> entries, entries_of_cluster(directory));
   for (const fs::path& entry : entries) Daemon::adopt(entry).reset();
-  RETURN_IF_ERROR(remove_tree(directory));
+  RETURN_IF_ERROR(erase_cluster_folder(directory));
   return !entries.empty();
 }
 

@@ -43,7 +43,7 @@ struct HostSpec {
 class Cluster {
  public:
   // Returns once etcd serves. ALREADY_EXISTS if a cluster runs in the directory; the remains of a
-  // dead one are cleared away.
+  // dead one are cleared away. Nothing else is ever erased; see folder.h.
   static Result<std::unique_ptr<Cluster>> start(const ClusterOptions& options);
   // Ends a cluster that was detached. False if the directory held none.
   static Result<bool> destroy(const std::filesystem::path& directory);

@@ -28,7 +28,8 @@ Result<std::vector<uint64_t>> parse_memory_sizes(const std::string& text) {
   return sizes;
 }
 
-Result<Report> up(const UpFlags& flags, bool insecure) {
+Result<Report> up(const UpFlags& flags, const Program& program) {
+  const bool insecure = program.given_settings().insecure;
   const std::filesystem::path directory = local_cluster_directory();
   std::vector<HostSpec> specs;
   for (size_t i = 0; i < flags.hosts; ++i) {
@@ -54,6 +55,11 @@ Result<Report> up(const UpFlags& flags, bool insecure) {
                                   {"certificates", insecure ? "none" : settings.certs.string()},
                                   {"logs", (directory / "*" / "log").string()}})};
   RETURN_IF_ERROR(cluster->detach());
+  if (const Result<Settings> usual = program.settings(); !usual.ok()) {
+    warn("later commands will be refused, because " + message_of(usual.status()));
+  } else if (usual->etcd_urls != settings.etcd_urls) {
+    warn("--etcd or CARAVAN_ETCD names another cluster, which commands then talk to");
+  }
   return report;
 }
 
@@ -70,8 +76,8 @@ void add_cluster_commands(Program& program) {
       add_command(program.root(), "up", "Start a local cluster: etcd, agents and a web page",
                   "caravan up\n"
                   "CARAVAN_HOME=/tmp/second caravan up --hosts 2 --memory 1GiB");
-  UpFlags& flags = program.on<UpFlags>(
-      command, [&](const UpFlags& given) { return up(given, program.given_settings().insecure); });
+  UpFlags& flags =
+      program.on<UpFlags>(command, [&](const UpFlags& given) { return up(given, program); });
   add_parsed(command, "--hosts", "N", flags.hosts, number_between(1, kMostLocalHosts),
              "How many hosts: h1, h2 and so on (default: 3)");
   add_parsed(command, "--memory", "SIZE[,SIZE]", flags.memory_bytes, parse_memory_sizes,

@@ -38,13 +38,30 @@ Result<Settings> load_settings(const fs::path& path) {
     settings = {file.list("etcd"), file.text("certs"), file.boolean("insecure", false)};
   };
   if (is_there(path)) RETURN_IF_ERROR(read_settings_file(path, read));
-  if (settings.etcd_urls.empty()) {
+  if (!settings.certs.empty()) settings.certs = path.parent_path() / settings.certs;
+  return settings;
+}
+
+std::string flags_for(const Settings& settings) {
+  return fmt::format("--etcd {} {}", settings.etcd_urls,
+                     settings.insecure ? "--insecure" : "--certs " + settings.certs.string());
+}
+
+Result<Settings> only_cluster(const fs::path& cluster_directory, const fs::path& operator_file) {
+  ASSIGN_OR_RETURN(const Settings local, load_settings(cluster_directory / kSettingsFile));
+  ASSIGN_OR_RETURN(const Settings fleet, load_settings(operator_file));
+  if (local.etcd_urls.empty() && fleet.etcd_urls.empty()) {
     return invalid(
         "there is no cluster to talk to: start a local one with `caravan up`, or name one with "
         "--etcd URL and --certs DIR, or in ~/.config/caravan/operator.toml");
   }
-  if (!settings.certs.empty()) settings.certs = path.parent_path() / settings.certs;
-  return settings;
+  if (fleet.etcd_urls.empty() || fleet.etcd_urls == local.etcd_urls) return local;
+  if (local.etcd_urls.empty()) return fleet;
+  return invalid(
+      "there is both a local cluster, from `caravan up`, and the fleet of {}: end the local one "
+      "with `caravan down`, or name it with `{}`, or the fleet with `{}`; CARAVAN_ETCD and "
+      "CARAVAN_CERTS do the same",
+      operator_file.string(), flags_for(local), flags_for(fleet));
 }
 
 }  // namespace
@@ -69,8 +86,7 @@ Status save_settings(const Settings& settings, const fs::path& cluster_directory
 Result<Settings> complete_settings(Settings given, const fs::path& cluster_directory,
                                    const fs::path& operator_file) {
   if (given.etcd_urls.empty()) {
-    const fs::path local = cluster_directory / kSettingsFile;
-    ASSIGN_OR_RETURN(const Settings usual, load_settings(is_there(local) ? local : operator_file));
+    ASSIGN_OR_RETURN(const Settings usual, only_cluster(cluster_directory, operator_file));
     if (given.insecure && !usual.insecure) {
       return invalid("the cluster at {} speaks only TLS: leave out --insecure", usual.etcd_urls);
     }

@@ -26,9 +26,9 @@ std::filesystem::path operator_file();
 Status save_settings(const Settings& settings, const std::filesystem::path& cluster_directory);
 
 // Fills in what the operator left out. With no etcd named, the cluster is the one in
-// `cluster_directory`, or failing that the one in `operator_file`: in that order, so that whoever
-// tries things out after `caravan up` does not drain a real host. Plain text is never a fallback:
-// it has to have been asked for.
+// `cluster_directory` or the one in `operator_file`. If there are both it fails, since a drain of
+// the wrong one's host would be taken for the other's. Plain text is never a fallback: it has to
+// have been asked for.
 Result<Settings> complete_settings(Settings given, const std::filesystem::path& cluster_directory,
                                    const std::filesystem::path& operator_file = {});
 

@@ -30,8 +30,21 @@ TEST(Settings, ComeFromTheOperatorsFileOnlyWithoutALocalCluster) {
   std::ofstream(file, std::ios::app) << "cert = 'mine'\n";
   EXPECT_THAT(complete_settings({}, folder.path(), file),
               FailsWith(Code::kInvalidArgument, "line 3: 'cert' is not a key"));
+}
+
+TEST(Settings, AreNotGuessedIfThereIsBothALocalClusterAndAFleet) {
+  const ScratchFolder folder;
+  const auto file = folder.path() / "fleet.toml";
   must(save_settings({"https://local", "/local/certs"}, folder.path()));
+  std::ofstream(file) << "#etcd = 'as the package leaves it'\n";
   EXPECT_EQ(must(complete_settings({}, folder.path(), file)).etcd_urls, "https://local");
+
+  std::ofstream(file) << "etcd = 'https://fleet'\ncerts = 'mine'\n";
+  for (const Settings& unnamed : {Settings(), Settings{.certs = "/mine"}}) {
+    EXPECT_THAT(complete_settings(unnamed, folder.path(), file),
+                FailsWith(Code::kInvalidArgument, "caravan down"));
+  }
+  must(complete_settings({"https://fleet", "/mine"}, folder.path(), file));
 }
 
 TEST(Settings, NeverFallBackToPlainText) {

@@ -39,12 +39,7 @@ Status check_label_key(const std::string& key) {
 }
 
 Status parse_labels(const std::string& text, std::map<std::string, std::string>& labels) {
-  RETURN_IF_ERROR(parse_text(text).status());
-  // It would be read back as other text, and so match nothing.
-  if (printable(text) != text) {
-    return invalid("'{:.80}' has a control character, as from a file with CRLF, or is too long",
-                   absl::CHexEscape(text));
-  }
+  RETURN_IF_ERROR(parse_printable(text).status());
   Status malformed = invalid("'{}' is not KEY=VALUE: try one like site=oslo", text);
   std::vector<std::string> pairs;
   for (const std::string& piece : std::vector<std::string>(absl::StrSplit(text, ','))) {
@@ -93,6 +88,16 @@ Result<std::string> parse_text(const std::string& text) {
   } catch (const Json::type_error&) {
     return invalid("'{}' is not UTF-8", absl::CHexEscape(text));
   }
+}
+
+Result<std::string> parse_printable(const std::string& text) {
+  RETURN_IF_ERROR(parse_text(text).status());
+  // It would be read back as other text, and so match nothing.
+  if (printable(text) != text) {
+    return invalid("'{:.80}' has a control character, as from a file with CRLF, or is too long",
+                   absl::CHexEscape(text));
+  }
+  return text;
 }
 
 }  // namespace caravan

@@ -77,5 +77,7 @@ Result<uint64_t> parse_memory_size(std::string_view text);
 Result<uint64_t> parse_seed(std::string_view text);
 // Any text that is UTF-8. Nothing could read back a record in etcd that held other bytes.
 Result<std::string> parse_text(const std::string& text);
+// The same, without control characters.
+Result<std::string> parse_printable(const std::string& text);
 
 }  // namespace caravan

@@ -166,7 +166,8 @@ Result<Report> restore(const MemberFlags& flags) {
 void add_member_flags(CLI::App& command, MemberFlags& flags, bool serves) {
   member::Options& options = flags.options;
   add_config_file(command);
-  command.add_option("--name", flags.name, "This member's name")->type_name("NAME")->required();
+  add_parsed(command, "--name", "NAME", flags.name, parse_printable, "This member's name")
+      ->required();
   command.add_option("--members", flags.members, "Every member, with its address for the others")
       ->type_name("NAME=IP:PORT,...")
       ->required();

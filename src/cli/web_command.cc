@@ -99,7 +99,8 @@ void add_web_command(Program& program) {
   command
       .add_option("--server-name", flags.server_names,
                   "A DNS name that browsers may use for it, besides localhost")
-      ->type_name("NAME");
+      ->type_name("NAME")
+      ->check([](const std::string& name) { return message_of(parse_printable(name).status()); });
 }
 
 }  // namespace caravan

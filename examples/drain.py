@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Drains a host through its agent's gRPC API, and exits 0 if the drain commits.
+"""Drains a host through its agent's gRPC API, and exits 0 if it may be switched off.
 
     examples/drain.py --certs ./certs --address 192.0.2.1:7400 h1 h2
 
@@ -32,6 +32,12 @@ def connect(address, host, certs):
     """A channel as an operator. An agent's certificate bears its host's name, not its address."""
     files = [(certs / name).read_bytes() for name in ("ca.crt", "operator.key", "operator.crt")]
     options = [("grpc.ssl_target_name_override", host), ("grpc.enable_http_proxy", 0)]
+    # A drain can take any time, so only pings show that its host has lost its power.
+    options += [
+        ("grpc.keepalive_time_ms", 2000),
+        ("grpc.keepalive_timeout_ms", 8000),
+        ("grpc.http2.max_pings_without_data", 0),
+    ]
     return grpc.secure_channel(address, grpc.ssl_channel_credentials(*files), options)
 
 
@@ -49,7 +55,16 @@ def drain(channel, destination):
             sent, left = status.wire_bytes >> 20, status.remaining_bytes >> 20
             print(f"{status.seconds:6.1f} s  {sent} MiB sent, {left} MiB to go")
     print(model.Migration.State.Name(status.state).lower(), status.reason)
-    return status.state == model.Migration.COMMITTED
+    astray = [*status.quarantined_vms, *status.resolved_vms, *status.missing_vms]
+    if astray:
+        print(f"not known to run on {destination}:", *astray)
+    if astray or status.state != model.Migration.COMMITTED:
+        return False
+
+    # Only the host can say that it is empty. It reads its templates' files for that.
+    answer = agent.CheckEmpty(messages.Empty(), timeout=3600)
+    print("it may be switched off" if answer.empty else f"it must not be switched off:\n{answer}")
+    return answer.empty
 
 
 def main():

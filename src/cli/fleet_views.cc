@@ -229,12 +229,11 @@ std::string format_remains(const std::string& source, const Remains& remains) {
   add("These have not moved, since " + source + " lacks them, but another host may have a copy",
       remains.unknown_vms);
   add(source + " still has", remains.vms);
-  add("The last copies of these templates are in its memory, and not on its disk",
-      remains.templates);
+  add("The last copies of these templates are not safe on its disk", remains.templates);
   add("These migrations may yet bring it VMs", remains.migrations);
   return text + source +
-         (remains.empty() ? " is empty, and may be switched off.\n"
-                          : " is not empty, and must not be switched off.\n");
+         (remains.empty ? " is empty, and may be switched off.\n"
+                        : " is not empty, and must not be switched off.\n");
 }
 
 }  // namespace caravan

@@ -13,7 +13,6 @@
 #include "control/client/release.h"
 #include "control/fleet/cordon.h"
 #include "control/fleet/drain.h"
-#include "control/fleet/file_watch.h"
 #include "control/fleet/remains.h"
 
 namespace caravan {
@@ -162,7 +161,7 @@ void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags
     report.exit = Exit::kUnsettled;
     return;
   }
-  report.json->update({{"source_empty", remains->empty()},
+  report.json->update({{"source_empty", remains->empty},
                        {"remaining_vms", remains->vms},
                        {"inbound_migrations", remains->migrations},
                        {"lost_vms", remains->lost_vms}});
@@ -181,12 +180,12 @@ void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags
 // unless it found a roll's there `before`, and that must do if etcd is away now.
 Result<Remains> look_under_cordon(const Client& client, const std::string& host,
                                   const AgentClient& agent, const std::vector<std::string>& moved,
-                                  Cordon before, const std::vector<api::Template>& read) {
+                                  Cordon before) {
   const Result<Cordon> found = read_cordon(client.store(), host);
   const Status taken =
       found.ok() && *found != Cordon::kOfAnOperator ? take_cordon(client, host) : found.status();
   if (!absl::IsUnavailable(taken) || before == Cordon::kOfARoll) RETURN_IF_ERROR(taken);
-  ASSIGN_OR_RETURN(Remains remains, look_for_remains(client, host, agent, moved, read));
+  ASSIGN_OR_RETURN(Remains remains, look_for_remains(client, agent, moved));
   if (taken.ok() &&
       read_cordon(client.store(), host).value_or(Cordon::kOfAnOperator) != Cordon::kOfAnOperator) {
     return error(Code::kFailedPrecondition, "somebody has lifted its cordon");
@@ -201,8 +200,6 @@ Result<Report> drain(const Client& client, const MoveFlags& flags) {
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
   ASSIGN_OR_RETURN(const Cordon before, read_cordon(client.store(), flags.source));
   const std::optional<Instant> deadline = deadline_for(flags.options);
-  std::optional<FileWatch> files;
-  if (!flags.dry_run && !flags.detach) files.emplace(source);
   ASSIGN_OR_RETURN(Report report, flags.destination.empty()
                                       ? move_to_neighbours(client, flags)
                                       : move_as_named(client, flags, /*drain=*/true));
@@ -213,10 +210,9 @@ Result<Report> drain(const Client& client, const MoveFlags& flags) {
     return report;
   }
   const std::vector<std::string> moved = (*report.json)["committed_vms"];
-  const auto read = files ? files->finish() : std::vector<api::Template>();
   const AgentClient timed =
       deadline ? source.within(std::max(*deadline - Clock::now(), kAbortPatience)) : source;
-  add_remains(report, look_under_cordon(client, flags.source, timed, moved, before, read), flags);
+  add_remains(report, look_under_cordon(client, flags.source, timed, moved, before), flags);
   return report;
 }
 

@@ -2,17 +2,18 @@
 
 import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
-from harness import ROOT, wait_until
+from harness import ROOT, wait_until, apply_herd
 from harness.intruder import API_CALLS, api_channel, encoded
 
 
 def run_example(cluster, destination):
     flags = ("--certs", cluster.certs, "--address", cluster.hosts["a"].address)
     command = [ROOT / "examples/drain.py", *flags, "a", destination]
-    return subprocess.run(command, capture_output=True, text=True)
+    return subprocess.run(command, capture_output=True, text=True, timeout=90)
 
 
 def reflect(cluster, identity, symbol):
@@ -34,6 +35,29 @@ def test_the_example_drains_a_host(cluster, herd):
         done = run_example(cluster, "b")
         assert done.returncode == 0 and f"{vms} VMs from a to b" in done.stdout, done.stderr
     assert cluster.placement() == {("b", "running")}
+
+
+def test_the_example_fails_if_the_only_copies_stay_in_quarantine(cluster):
+    cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    apply_herd(cluster)
+    reached = b.stop_at("confirmed")
+    with ThreadPoolExecutor() as pool:
+        example = pool.submit(run_example, cluster, "b")
+        reached()
+        b.kill()
+        b.start()
+    assert cluster.hosts["a"].show()["vms_set_aside"]
+    assert example.result().returncode == 1 and "not known to run on b" in example.result().stdout
+
+
+def test_the_example_ends_if_its_source_falls_silent(cluster):
+    a = cluster.add_host("a", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    cluster.add_host("b")
+    apply_herd(cluster)
+    a.stop_at("releasing")
+    example = run_example(cluster, "b")
+    assert example.returncode == 1 and "UNAVAILABLE" in example.stderr
 
 
 @pytest.mark.sanitize

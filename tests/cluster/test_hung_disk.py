@@ -2,7 +2,7 @@
 
 import os
 
-from harness import DONE, FAILED, wait_until
+from harness import FAILED, UNSETTLED, wait_until
 from test_templates import draft_of, file_of
 
 TEMPLATES = [f"t{i}" for i in range(4)]
@@ -30,7 +30,7 @@ def run_to_end(cluster, *words):
 def test_a_drain_ends(cluster):
     add_host_whose_disk_hangs(cluster)
     code, log = run_to_end(cluster, "drain", "a", "--to", "b", "--timeout", "15s")
-    assert code == DONE and "a is empty" in log, log
+    assert code == UNSETTLED and "disk hangs" in log, log
     assert cluster.placement() == {("b", "running")}
 
 

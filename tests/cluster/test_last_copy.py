@@ -12,7 +12,7 @@ import pytest
 from harness import FAILED, MIB, PAGE, wait_until, write_scenario
 from harness.daemon import PATIENCE_S
 from harness.gate import Gate
-from harness.intruder import etcdctl, record_at
+from harness.intruder import etcdctl
 from test_templates import assert_gives_image, file_of, flip_bit, generate, host, image  # noqa
 from test_templates import draft_of, make_vm, power_off, reboot, roll
 
@@ -151,28 +151,10 @@ def drain_whose_source_falls_silent(cluster, host):
         return drain.result()
 
 
-def test_a_silent_source_is_taken_at_its_last_word_about_its_files(cluster, host):
-    def published():
-        figures = record_at(cluster, "/caravan/hosts/a/figures", "api.Host")
-        return "held" in figures and "on_disk" not in figures
-
-    draft_of(file_of(host)).mkdir()
-    file_of(host).unlink()
-    wait_until(published, "the host to say that the file is gone")
-    report = drain_whose_source_falls_silent(cluster, host)
-    assert (report["source_empty"], report["unsaved_templates"]) == (False, ["web"])
-
-
-def test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged(cluster, host):
-    spoil_file(host)
-    assert not drain_whose_source_falls_silent(cluster, host)["source_empty"]
-
-
-def test_it_is_if_another_host_vouches_for_the_template(cluster, host):
+def test_a_silent_source_is_not_called_empty_even_if_another_host_has_its_template(cluster, host):
     cluster.add_host("c")
     cluster.cli("template", "copy", "web", "--to", "c")
-    spoil_file(host)
-    assert drain_whose_source_falls_silent(cluster, host)["source_empty"]
+    assert not drain_whose_source_falls_silent(cluster, host)["source_empty"]
 
 
 def test_a_roll_mends_a_file_before_its_hook(cluster, host, image):

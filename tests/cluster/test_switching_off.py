@@ -4,9 +4,10 @@ import fcntl
 import os
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import FAILED, apply_herd, wait_until
+from harness import FAILED, UNSETTLED, apply_herd, wait_until
 from harness.gate import Gate
 from harness.intruder import etcdctl
 
@@ -26,6 +27,25 @@ def test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it(cluster, l
                 gate.close_at(rb"/caravan/open/b/")
             report = cluster.cli("drain", "b", "--to", "a", "--etcd", gate.url, expect=FAILED)
     assert not report["source_empty"] and len(report["inbound_migrations"]) == 1
+
+
+def test_a_source_that_dies_with_an_earlier_quarantine_is_not_called_empty(cluster):
+    a, b = (cluster.add_host(name, prefix=("env", "CARAVAN_FAULT_POINTS=.")) for name in "ab")
+    apply_herd(cluster)
+    reached = b.stop_at("confirmed")
+    id = cluster.begin("migrate", "web-0", "--to", "b")
+    reached()
+    b.kill()
+    b.start()
+    cluster.wait_for_migration(id, lambda status: status["quarantined_vms"] == ["web-0"])
+
+    reached = a.stop_at("releasing")
+    with ThreadPoolExecutor() as pool:
+        drain = ("drain", "a", "--to", "b", "--except", "web-0")
+        report = pool.submit(cluster.cli, *drain, expect=UNSETTLED)
+        reached()
+        a.kill_agent()
+    assert not report.result()["source_empty"]
 
 
 def keys_of(cluster, host):

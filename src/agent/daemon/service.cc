@@ -5,6 +5,7 @@
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
+#include "agent/daemon/emptiness.h"
 #include "agent/host/dump.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/reconciler.h"
@@ -195,6 +196,11 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
       check.add_problems(fmt::format("{} frames have the wrong reference count", recount.wrong));
     return check;
   });
+}
+
+grpc::Status Service::CheckEmpty(Context* context, const api::Empty*, api::Emptiness* reply) {
+  return serve(context, reply,
+               [&] { return check_empty(*host_, *migrations_, *templates_, *exchange_); });
 }
 
 grpc::Status Service::ExpectRestart(Context* context, const api::RestartExpectation* request,

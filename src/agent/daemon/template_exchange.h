@@ -27,6 +27,9 @@ class TemplateExchange {
   Status with_template(const std::string& name, const CalledOff& called_off,
                        const std::function<Status()>& work);
 
+  // Whether that host has just read a sound file of these bytes.
+  bool vouches(const std::string& host, const records::Template& record);
+
   // Answers a host that fetches, in a thread of its own unless it is turned away.
   Status serve(Caller caller);
 
@@ -35,7 +38,6 @@ class TemplateExchange {
   static constexpr size_t kMostSentAtOnce = 4;
   static constexpr size_t kMostSentToOne = 2;  // So that no host can keep the others waiting.
 
-  bool vouches(const std::string& host, const records::Template& record);
   Result<api::Template> fetch_unless_held(const api::FetchTemplateRequest& request,
                                           const CalledOff& called_off);
   Result<api::Template> fetch_from_any(const TemplateIdentity& meant,

@@ -82,6 +82,12 @@ Result<api::Census> checked(Result<api::Census> census, const std::string& host)
   return census;
 }
 
+Duration allowance_to_check(const auto& templates) {
+  uint64_t bytes = 0;
+  for (const api::Template& each : templates) bytes += each.pages() * kPageBytes;
+  return allowance_for(2 * bytes);  // A wrong file is written again.
+}
+
 // Stops quietly when the agent hangs up, because the call's status will say why.
 Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to,
               Watchdog& watchdog) {
@@ -233,6 +239,14 @@ Result<api::HostCheck> AgentClient::check_host() const {
   return work(&Stub::CheckHost, {}, allowance_for(kWalkBytes));
 }
 
+Result<api::Emptiness> AgentClient::check_empty() const {
+  ASSIGN_OR_RETURN(const api::Host host, get_host());
+  ASSIGN_OR_RETURN(api::Emptiness answer,
+                   work(&Stub::CheckEmpty, {}, allowance_to_check(host.templates())));
+  if (answer.host() == host_) return answer;
+  return error(Code::kUnavailable, "host {} answers at the address of {}", answer.host(), host_);
+}
+
 Status AgentClient::expect_restart(bool expected) const {
   api::RestartExpectation request;
   request.set_expected(expected);
@@ -282,30 +296,16 @@ Status AgentClient::undo_fetch(const api::FetchTemplateRequest& request) const {
   return order(&Stub::UndoFetch, request).status();
 }
 
-Result<std::vector<api::Template>> AgentClient::check_templates(const Names& names,
-                                                                const std::stop_token& stop) const {
+Result<std::vector<api::Template>> AgentClient::check_templates(const Names& names) const {
   // An agent that is starting keeps work waiting, for as long as it takes to load its templates.
-  api::Host host;
-  RETURN_IF_ERROR(ask([&](grpc::ClientContext& context) {
-    const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
-    return stub_->GetHost(&context, {}, &host);
-  }));
-  host = sanitized(std::move(host));
+  ASSIGN_OR_RETURN(const api::Host host, get_host());
   std::vector<api::Template> believed(host.templates().begin(), host.templates().end());
   std::erase_if(believed, [&](const api::Template& each) {
     return !names.empty() && std::ranges::count(names, each.name()) == 0;
   });
   if (believed.empty()) return believed;
-  api::TemplateList reply;
-  uint64_t bytes = 0;
-  for (const api::Template& each : believed) bytes += each.pages() * kPageBytes;
-  const auto call = [&](grpc::ClientContext& context) {
-    const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
-    return stub_->CheckTemplates(&context, to_request(names), &reply);
-  };
-  const Status read = work(call, allowance_for(2 * bytes));  // A wrong file is written again.
-  RETURN_IF_ERROR(read);
-  const api::TemplateList checked = sanitized(std::move(reply));
+  ASSIGN_OR_RETURN(const api::TemplateList checked,
+                   work(&Stub::CheckTemplates, to_request(names), allowance_to_check(believed)));
   return std::vector(checked.templates().begin(), checked.templates().end());
 }
 

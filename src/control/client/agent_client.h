@@ -60,6 +60,7 @@ class AgentClient {
   // Work.
   Result<api::Census> get_census() const;
   Result<api::HostCheck> check_host() const;
+  Result<api::Emptiness> check_empty() const;
   Status expect_restart(bool expected) const;
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
@@ -68,8 +69,7 @@ class AgentClient {
                                        const std::stop_token& stop = {}) const;
   Status undo_fetch(const api::FetchTemplateRequest& request) const;
   // Has the host read its files of these, or of all.
-  Result<std::vector<api::Template>> check_templates(const Names& names = {},
-                                                     const std::stop_token& stop = {}) const;
+  Result<std::vector<api::Template>> check_templates(const Names& names = {}) const;
   // The fleet's last copy needs `force`.
   Status delete_template(const std::string& name, bool force, const std::string& digest = "",
                          bool only_if_unused = false) const;

@@ -207,17 +207,6 @@ Result<bool> is_kept(const Client& client, const std::string& name, const std::s
   });
 }
 
-Result<std::vector<std::string>> lost_in_a_reboot(const Client& client, const AgentClient& agent) {
-  ASSIGN_OR_RETURN(const Templates copies, agent.check_templates());
-  std::vector<std::string> lost;
-  for (const api::Template& copy : copies) {
-    if (copy.held() && !copy.on_disk() &&
-        !is_kept(client, copy.name(), agent.host(), copy.digest()).value_or(false))
-      lost.push_back(copy.name());
-  }
-  return lost;
-}
-
 Result<std::vector<std::string>> last_copies_on(const Client& client, const std::string& host) {
   ASSIGN_OR_RETURN(const auto recorded, recorded_on(client, host));
   Names last;

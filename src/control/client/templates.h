@@ -29,9 +29,6 @@ bool has_sound_copy(const Client& client, const std::string& host, const std::st
 // Whether any host but `except` has one.
 Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except = "",
                      const std::string& digest = "");
-// The templates that the fleet would lose if that host rebooted. Without etcd, all that it has only
-// in memory.
-Result<std::vector<std::string>> lost_in_a_reboot(const Client& client, const AgentClient& agent);
 // The names under which the registry gives that host some bytes of which no other has a sound copy.
 Result<std::vector<std::string>> last_copies_on(const Client& client, const std::string& host);
 // Forgets the templates of a host that was seized. FAILED_PRECONDITION for a last copy, unless

@@ -14,17 +14,11 @@ namespace {
 
 using testing::ElementsAre;
 
-// No agent answers, so the registry is all that there is to go by.
 class RemainsTest : public testing::Test {
  protected:
   RemainsTest() {
     must(registry_.add_vms(a_, vms_));
     must(registry_.open_migration(a_, move_));
-  }
-
-  Remains remains_on(const std::string& host) {
-    must(registry_.keep_alive(a_));
-    return must(look_for_remains(client_, host, must(client_.agent(host))));
   }
 
   Client client_{std::make_shared<MemoryStore>(), nullptr};
@@ -35,25 +29,18 @@ class RemainsTest : public testing::Test {
   records::Migration move_ = move_of(vms_, "m1", b_);
 };
 
-TEST_F(RemainsTest, AHostIsNotEmptyWhileVmsAreOnTheirWayToIt) {
-  EXPECT_THAT(remains_on("b").migrations, ElementsAre("m1"));
+TEST_F(RemainsTest, ASilentHostIsNotKnownToBeEmptyWhateverTheRegistrySays) {
   must(registry_.decide(a_, "m1", Outcome::kAbort));
-  EXPECT_TRUE(remains_on("b").empty());
-}
-
-TEST_F(RemainsTest, AHostIsNotEmptyWhileItMayHoldTheOnlyCopy) {
-  must(registry_.decide(b_, "m1", Outcome::kCommit));
-  EXPECT_THAT(remains_on("a").vms, ElementsAre("vm0"));
-  must(registry_.list_arrivals(b_, move_, std::vector<std::string>{"vm0"}));
-  must(registry_.give_word(b_, "m1", word_of({"vm0"})));
-  EXPECT_TRUE(remains_on("a").empty());
+  EXPECT_THAT(look_for_remains(client_, must(client_.agent("b"))),
+              FailsWith(Code::kUnavailable, "does not answer"));
 }
 
 // A source that hears of its commit only after it has been asked so many questions, and whose
 // census names a pool that it does not have.
 class UnreliableAgent final : public api::Agent::Service {
  public:
-  explicit UnreliableAgent(int questions) : questions_(questions) {}
+  explicit UnreliableAgent(int questions, std::string host = "a")
+      : questions_(questions), host_(std::move(host)) {}
 
   std::string address() const { return fmt::format("127.0.0.1:{}", port_); }
 
@@ -68,6 +55,12 @@ class UnreliableAgent final : public api::Agent::Service {
     vm.set_migration("m1");
     return {};
   }
+  grpc::Status CheckEmpty(grpc::ServerContext*, const api::Empty*, api::Emptiness* said) override {
+    said->set_host(host_);
+    if (questions_ > 0) said->add_vms("vm0");
+    said->set_empty(said->vms().empty());
+    return {};
+  }
   grpc::Status Survey(grpc::ServerContext*, const api::Names*, api::Census* census) override {
     census->add_pools();
     census->add_guests()->add_shares()->set_pool(1);
@@ -76,6 +69,7 @@ class UnreliableAgent final : public api::Agent::Service {
 
  private:
   std::atomic<int> questions_;
+  const std::string host_;
   int port_ = 0;
   std::unique_ptr<grpc::Server> server_ =
       grpc::ServerBuilder()
@@ -83,6 +77,24 @@ class UnreliableAgent final : public api::Agent::Service {
           .RegisterService(this)
           .BuildAndStart();
 };
+
+TEST_F(RemainsTest, AHostIsNotEmptyWhileVmsAreOnTheirWayToIt) {
+  const UnreliableAgent agent(0, "b");
+  const auto look = [&] {
+    return must(look_for_remains(client_, client_.agent("b", agent.address())));
+  };
+  const Remains before = look();
+  EXPECT_THAT(before.migrations, ElementsAre("m1"));
+  EXPECT_FALSE(before.empty);
+  must(registry_.decide(a_, "m1", Outcome::kAbort));
+  EXPECT_TRUE(look().empty);
+}
+
+TEST_F(RemainsTest, NoOtherAgentCanCallAHostEmpty) {
+  const UnreliableAgent agent(0, "b");
+  EXPECT_THAT(client_.agent("a", agent.address()).check_empty(),
+              FailsWith(Code::kUnavailable, "host b answers"));
+}
 
 class UnreliableSourceTest : public RemainsTest {
  protected:
@@ -103,13 +115,13 @@ class UnreliableSourceTest : public RemainsTest {
 TEST_F(UnreliableSourceTest, VmsThatHaveMovedAreNotLeftBehindByASourceThatHearsOfItLate) {
   for (const int questions : {1, 2, 3}) {
     UnreliableAgent agent(questions);
-    EXPECT_THAT(must(look_for_remains(client_, "a", serve_as_a(agent))).vms, ElementsAre());
+    EXPECT_THAT(must(look_for_remains(client_, serve_as_a(agent))).vms, ElementsAre());
   }
 }
 
 TEST_F(UnreliableSourceTest, ASourceThatKeepsItsCopiesIsNotKnownToBeEmpty) {
   UnreliableAgent agent(1000);
-  EXPECT_THAT(look_for_remains(client_, "a", serve_as_a(agent)),
+  EXPECT_THAT(look_for_remains(client_, serve_as_a(agent)),
               FailsWith(Code::kUnavailable, "yet to free"));
 }
 

@@ -102,8 +102,7 @@ Status HostTask::check_selected() const {
 // The cordon keeps the host empty, so that is looked at last. If the look took long, this process
 // may have stood still in it for long enough to be replaced.
 Result<std::string> HostTask::clear_for_hook() const {
-  ASSIGN_OR_RETURN(const uint32_t vms, count_vms_when_quiet());
-  if (vms > 0) return error(Code::kFailedPrecondition, "it has {} VMs again", vms);
+  RETURN_IF_ERROR(check_empty());
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
   // The host may be the first to show that etcd has lost data, so the checks come after this.
   RETURN_IF_ERROR(agent.note_hook(roll, /*running=*/true));
@@ -171,15 +170,27 @@ void HostTask::outlast_moves() const {
 }
 
 Status HostTask::empty_host() const {
-  ASSIGN_OR_RETURN(uint32_t vms, count_vms_when_quiet());
+  ASSIGN_OR_RETURN(const uint32_t vms, count_vms_when_quiet());
   RETURN_IF_ERROR(check_selected());
-  if (vms == 0) return ok();
-  RETURN_IF_ERROR(drain());
-  ASSIGN_OR_RETURN(vms, count_vms_when_quiet());
-  if (vms == 0) return ok();
+  if (vms > 0) RETURN_IF_ERROR(drain());
+  return check_empty();
+}
+
+Status HostTask::check_empty() const {
+  RETURN_IF_ERROR(count_vms_when_quiet().status());
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
+  ASSIGN_OR_RETURN(const api::Emptiness said, agent.check_empty());
+  if (said.empty()) return ok();
+  if (!said.unsaved_templates().empty()) {
+    return error(
+        Code::kFailedPrecondition,
+        "the last copy of template {} is not safe on its disk; see `caravan template list`",
+        fmt::join(said.unsaved_templates(), ", "));
+  }
   return error(Code::kFailedPrecondition,
-               "it still has {} VMs, or copies of them; see `caravan migration list --host {}`",
-               vms, host.name());
+               "it still has {} VMs, or copies of them, and {} migrations on their way in; see "
+               "`caravan migration list --host {}`",
+               said.vms_size(), said.inbound_migrations_size(), host.name());
 }
 
 // Waits out the host's migrations, such as an earlier runner's drain. A migration is opened before

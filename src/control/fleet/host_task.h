@@ -26,7 +26,7 @@ struct HostTask {
   api::RollHost host;  // Cordoned, unless it is to be refilled.
   const std::atomic<Directive>& directive;
 
-  // OK once the host has no VM and no copy of one, and none can arrive.
+  // OK once the host's agent has said that it may be switched off.
   Status empty_host() const;
   // The last look before its hook: this runner still holds its cordon, and it is still empty. If
   // the hook of a roll that etcd has forgotten may still run there, it gives words that say so.
@@ -45,6 +45,7 @@ struct HostTask {
 
  private:
   Result<uint32_t> count_vms_when_quiet() const;
+  Status check_empty() const;
   Status check_selected() const;
   Status check_in_charge() const;
   Result<std::string> find_forgotten_hook() const;

@@ -332,9 +332,6 @@ class Runner {
     if (is_moving(host) && !ending.result.ok()) task.outlast_moves();
     if (draining && ending.result.ok() && task.options.expect_restart())
       ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
-    // What is seen of the host next then shows what its files hold now.
-    if (draining && ending.result.ok() && !task.options.exec().empty())
-      ending.result = agent.ok() ? agent->check_templates().status() : agent.status();
     if (draining) involved.push_back(drained_to(host));
     for (const std::string& name : involved) {
       if (name.empty()) continue;

@@ -317,11 +317,9 @@ class Drain:
             endings.append((watch.returncode, json.loads(watch.stdout)))
             assert endings[-1][1]["state"] == status["state"]
         faults = [strike.fault for strike in self.strikes]
-        both_struck = any(fault.mutes == SOURCE for fault in faults) and any(
-            DESTINATION in (fault.mutes, fault.victim, *fault.deprives) for fault in faults
-        )
+        source_muted = any(fault.mutes == SOURCE for fault in faults)
         for code, report in endings:
-            assert_exit_true(code, report, self.hosts[SOURCE].name, self.movers, vms, both_struck)
+            assert_exit_true(code, report, self.hosts[SOURCE].name, self.movers, vms, source_muted)
         statuses = list(filter(None, [*self._operator.statuses, status]))
         for each in statuses:
             assert_status_true(each, vms)

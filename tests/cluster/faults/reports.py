@@ -110,14 +110,14 @@ def assert_one_ending(reports):
     assert len(endings) <= 1, f"P9: it has ended in several ways: {endings}"
 
 
-def assert_exit_true(code, report, source, group, vms, both_struck=False):
+def assert_exit_true(code, report, source, group, vms, source_muted=False):
     """Of a command that was to move `group` from `source`, and followed it to the end."""
     if "state" in report:
         due = EXIT_CODES.get(report["state"], UNSETTLED)
         doubts = report["quarantined_vms"] + report["resolved_vms"] + report["missing_vms"]
         due = FAILED if due == DONE and doubts else due
-        # A drain that hears neither from its source nor that the VMs run cannot call it empty.
-        if both_struck and due == DONE and report.get("source_empty") is False:
+        # Only the source's own agent can call it empty.
+        if source_muted and due == DONE and report.get("source_empty") is False:
             due = UNSETTLED if code == UNSETTLED else DONE
         assert code == due, f"P9: exit {code}: {report}"
         assert sorted(report["vms"]) == sorted(group)

@@ -61,15 +61,17 @@ class Tail {
   std::string line_;
 };
 
+using Limit = std::function<Duration()>;
+
 // False if the process has not ended within `patience`.
-bool follow(Tail& tail, pid_t child, Duration patience) {
+bool follow(Tail& tail, pid_t child, const Limit& patience) {
   constexpr Duration kLookInterval = 100ms;
   const Result<Fd> process = watch_process(child);
-  if (!process.ok()) return patience == Duration::max();
+  if (!process.ok()) return patience() == Duration::max();
   pollfd ended{.fd = process->get(), .events = POLLIN};
   for (const Instant began = Clock::now(); ::poll(&ended, 1, kLookInterval / 1ms) <= 0;
        tail.catch_up()) {
-    if (Clock::now() - began >= patience) return false;
+    if (Clock::now() - began >= patience()) return false;
   }
   return true;
 }
@@ -90,7 +92,7 @@ void stop(Tail& tail, HookProcesses processes) {
 // The hook writes to a pipe, because a file would be emptied by each `>/dev/stderr`. Its reader is
 // a `cat` of its own, because the hook would die with that reader if this process did.
 Status run_and_follow(const std::vector<std::string>& command, const std::string& mark,
-                      Duration limit, const LineSink& on_line) {
+                      const Limit& limit, const LineSink& on_line) {
   constexpr int kNull = SpawnOptions::kDevNull;
   ASSIGN_OR_RETURN(const Fd output, create_memory_file("hook", 0));
   ::fcntl(output.get(), F_SETFL, O_APPEND);
@@ -111,7 +113,8 @@ Status run_and_follow(const std::vector<std::string>& command, const std::string
   const int code = child.ok() ? wait_for_exit(*child) : 0;
   // Something that the hook has left running may keep the pipe open.
   pollfd pipe{.fd = reading.get()};
-  if (follow(tail, relay, ::poll(&pipe, 1, 0) > 0 ? Duration::max() : 1s)) {
+  const Duration patience = ::poll(&pipe, 1, 0) > 0 ? Duration::max() : 1s;
+  if (follow(tail, relay, [&] { return patience; })) {
     wait_for_exit(relay);
   } else {
     std::thread(wait_for_exit, relay).detach();
@@ -123,7 +126,7 @@ Status run_and_follow(const std::vector<std::string>& command, const std::string
     return error(Code::kDeadlineExceeded,
                  "its hook was stopped at the --hook-timeout of {}, and what that began on the "
                  "host may go on",
-                 format_duration(limit));
+                 format_duration(limit()));
   }
   return code == 0 ? ok() : error(Code::kInternal, "its hook exited with {}", code);
 }
@@ -166,7 +169,7 @@ Status check_restart_is_stated(const api::RollOptions& options) {
       "host gets VMs again, and --no-restart gives it VMs as soon as the hook has returned");
 }
 
-HookEnding run_hook(const std::string& command, const std::string& host, Duration limit,
+HookEnding run_hook(const std::string& command, const std::string& host, const Limit& limit,
                     const LineSink& on_line) {
   std::vector<std::string> last;
   const auto keep = [&](const std::string& line) {

@@ -40,7 +40,8 @@ struct HookEnding {
 // Runs `sh -c command` to its end, with the host's name as $1 and $CARAVAN_HOST, and passes on each
 // line that it prints. Neither an interrupt at the terminal nor this process's death cuts it short.
 // At `limit` all its processes are ended, lest one wake up and reboot a host that has VMs again.
-HookEnding run_hook(const std::string& command, const std::string& host, Duration limit,
+HookEnding run_hook(const std::string& command, const std::string& host,
+                    const std::function<Duration()>& limit,
                     const std::function<void(const std::string& line)>& on_line);
 
 }  // namespace caravan

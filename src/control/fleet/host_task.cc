@@ -92,10 +92,10 @@ bool has_restarted(const api::RollHost& host, const api::HostCheck& check, int64
 // The roll's hosts were chosen by the labels in etcd, which others than the host can write.
 Status HostTask::check_selected() const {
   // A hook that has run may have changed them.
-  if (options.selector().empty() || host.hook_began_unix_ms() != 0) return ok();
+  if (options().selector().empty() || host.hook_began_unix_ms() != 0) return ok();
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
   ASSIGN_OR_RETURN(const api::Host now, agent.get_host());
-  if (matches(now, {options.selector().begin(), options.selector().end()})) return ok();
+  if (matches(now, selector_of(options()))) return ok();
   return error(Code::kFailedPrecondition, "its agent does not have the labels of the selector");
 }
 
@@ -231,7 +231,7 @@ Status HostTask::check_in_charge() const {
 
 Status HostTask::drain() const {
   RETURN_IF_ERROR(check_in_charge());
-  const DrainOrder order{.source = host.name(), .options = options.migration()};
+  const DrainOrder order{.source = host.name(), .options = options().migration()};
   api::Migration status;
   if (host.destination().empty()) {
     ASSIGN_OR_RETURN(const PlacedDrain placed, place_drain(client, order));
@@ -245,8 +245,8 @@ Status HostTask::drain() const {
 Status HostTask::refill(const std::vector<std::string>& lodgers) const {
   for (uint32_t failures = 0;; ++failures) {
     Status result = take_in(lodgers);
-    if (result.ok() || absl::IsCancelled(result) || failures >= options.retries()) return result;
-    const Instant retry = Clock::now() + backoff_ms(options, failures) * 1ms;
+    if (result.ok() || absl::IsCancelled(result) || failures >= options().retries()) return result;
+    const Instant retry = Clock::now() + backoff_ms(options(), failures) * 1ms;
     for (Poll poll; Clock::now() < retry; poll.pause()) {
       if (directive != Directive::kGoOn) return result;
     }
@@ -281,7 +281,7 @@ Status HostTask::move(const std::vector<std::string>& vms, const std::string& fr
   api::StartMigrationRequest request;
   request.set_destination(to);
   request.mutable_vms()->Assign(vms.begin(), vms.end());
-  *request.mutable_options() = options.migration();
+  *request.mutable_options() = options().migration();
   RETURN_IF_ERROR(check_in_charge());
   ASSIGN_OR_RETURN(const api::Migration started, start_migration(client, from, request));
   return see_through(started);
@@ -308,33 +308,34 @@ void HostTask::cancel(const api::Migration& migration) const {
 }
 
 Status HostTask::await_return() const {
-  // Such a roll can only be cancelled. A host that an operator has accepted has no hook's end.
-  if (host.hook_ended_unix_ms() != 0 && !check_restart_is_stated(options).ok())
-    return error(Code::kFailedPrecondition, "its hook may have ordered a reboot");
-  const Duration limit = options.return_timeout_ms() * 1ms;
-  const Instant deadline = Clock::now() + limit;
+  const Instant began = Clock::now();
   for (Poll poll; directive != Directive::kLeave; poll.pause()) {
+    const api::RollOptions ordered = options();
+    // Such a roll can only be cancelled. A host that an operator has accepted has no hook's end.
+    if (host.hook_ended_unix_ms() != 0 && !check_restart_is_stated(ordered).ok())
+      return error(Code::kFailedPrecondition, "its hook may have ordered a reboot");
+    const Duration limit = ordered.return_timeout_ms() * 1ms;
     const Result<api::Host> now = show_host(client, host.name());
     if (absl::IsNotFound(now.status())) return ok();  // The hook, or an operator, has deleted it.
     const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
     if (answers) RETURN_IF_ERROR(check_same_api(now->name(), now->version()));
-    if (answers && (!options.expect_restart() || now->incarnation() > host.incarnation())) {
+    if (answers && (!ordered.expect_restart() || now->incarnation() > host.incarnation())) {
       const int64_t asked_ms = unix_ms();
       const AgentClient agent = client.agent(*now);
       const Result<api::HostCheck> check = agent.check_host();
       const bool back =
-          check.ok() && (!options.expect_restart() || has_restarted(host, *check, asked_ms));
-      if (options.expect_restart() && check.ok()) agent.expect_restart(!back).IgnoreError();
+          check.ok() && (!ordered.expect_restart() || has_restarted(host, *check, asked_ms));
+      if (ordered.expect_restart() && check.ok()) agent.expect_restart(!back).IgnoreError();
       if (back && check->problems().empty()) {
-        if (!options.exec().empty()) note_return(agent);
+        if (!ordered.exec().empty()) note_return(agent);
         Status kept = check_templates_survive(client, roll, host);
         if (!absl::IsUnavailable(kept)) return kept;
       } else if (back) {
         return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
       }
     }
-    if (Clock::now() > deadline) {
-      if (answers && options.expect_restart())
+    if (Clock::now() - began > limit) {
+      if (answers && ordered.expect_restart())
         client.agent(*now).expect_restart(false).IgnoreError();
       return error(Code::kDeadlineExceeded, "{} after {}",
                    answers ? "the host has not restarted" : "its agent has not returned",

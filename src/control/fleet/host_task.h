@@ -3,6 +3,7 @@
 // The work of a roll's steps. Each blocks, and may be done again from the start.
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -22,8 +23,8 @@ struct HostTask {
   Client client;
   std::string roll;
   std::string runner;
-  api::RollOptions options;
-  api::RollHost host;  // Cordoned, unless it is to be refilled.
+  std::function<api::RollOptions()> options;  // An operator may change them at any moment.
+  api::RollHost host;                         // Cordoned, unless it is to be refilled.
   const std::atomic<Directive>& directive;
 
   // OK once the host's agent has said that it may be switched off.

@@ -234,19 +234,22 @@ TEST(Hook, ASealTakesTheOperatorsKeyAndCoversTheCommand) {
 
 TEST(Hook, IsToldItsHostAndItsFailureIsExplained) {
   const auto ignore = [](const std::string&) {};
-  must(run_hook(R"(test "$1 $CARAVAN_HOST" = "h1 h1")", "h1", 1h, ignore).result);
-  EXPECT_THAT(run_hook("exit 7", "h1", 1h, ignore).result,
+  must(run_hook(R"(test "$1 $CARAVAN_HOST" = "h1 h1")", "h1", [] { return 1h; }, ignore).result);
+  EXPECT_THAT(run_hook(
+                  "exit 7", "h1", [] { return 1h; }, ignore)
+                  .result,
               FailsWith(Code::kInternal, "exited with 7"));
 }
 
 TEST(Hook, ItsTimeoutEndsChildrenThatHaveLeftItsProcessGroup) {
   std::vector<Fd> children;
-  const HookEnding ending =
-      run_hook("(setsid sleep 30 & echo $!); setsid env -i sleep 30 & echo $!; wait", "h1", 3s,
-               [&](const std::string& line) {
-                 if (const auto child = parse_number<pid_t>(line))
-                   children.push_back(must(watch_process(*child)));
-               });
+  const HookEnding ending = run_hook(
+      "(setsid sleep 30 & echo $!); setsid env -i sleep 30 & echo $!; wait", "h1",
+      [] { return 3s; },
+      [&](const std::string& line) {
+        if (const auto child = parse_number<pid_t>(line))
+          children.push_back(must(watch_process(*child)));
+      });
   EXPECT_THAT(ending.result, FailsWith(Code::kDeadlineExceeded, "--hook-timeout"));
   ASSERT_EQ(children.size(), 2);
   for (const Fd& child : children) {
@@ -258,7 +261,7 @@ TEST(Hook, ItsTimeoutEndsChildrenThatHaveLeftItsProcessGroup) {
 TEST(Hook, AllItsLinesArePassedOnAndTheLastAreKept) {
   size_t lines = 0;
   const HookEnding ending = run_hook(R"(seq 5000; sleep 0.2; printf '%0999d\nbad\033\377' 0 >&2)",
-                                     "h1", 1h, [&](const std::string&) { ++lines; });
+                                     "h1", [] { return 1h; }, [&](const std::string&) { ++lines; });
   EXPECT_EQ(lines, 5002);
   ASSERT_EQ(ending.last_lines.size(), 10);
   EXPECT_EQ(ending.last_lines[7], "5000");

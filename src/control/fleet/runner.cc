@@ -90,7 +90,8 @@ class Runner {
     int64_t hook_began_ms = 0;
     int64_t hook_ended_ms = 0;
     bool put_off = false;
-    std::string earlier_hook;  // Why none was run, if one may still be running.
+    std::string earlier_hook;                   // Why none was run, if one may still be running.
+    std::optional<api::RollOptions> judged_by;  // Of a return: the options as they then were.
   };
 
   // Returns whether there is more to do.
@@ -107,6 +108,7 @@ class Runner {
                  : roll.state() == api::Roll::CANCELLING ? Directive::kCancel
                                                          : Directive::kGoOn;
     MutexLock lock(mutex_);
+    roll_options_ = roll.options();
     const std::map<std::string, Ending> endings(
         endings_.begin(), std::ranges::next(endings_.begin(), kMostTurnsAtOnce, endings_.end()));
     lock.unlock();
@@ -189,6 +191,9 @@ class Runner {
         note_earlier_hook(next, name, ending.earlier_hook);
         continue;
       }
+      // The host is then waited for again. The write fails if they have changed once more.
+      if (ending.judged_by && !MessageDifferencer::Equals(*ending.judged_by, next.options()))
+        continue;
       if (ending.put_off) put_off(next, name);
       // One who leaves records only how hooks ended. The next runner does the other steps again.
       if (ending.put_off || (leaving && ending.step != RollHost::SERVICING)) continue;
@@ -267,7 +272,11 @@ class Runner {
   }
 
   void start_task(const RollHost& host, bool emptied, bool fresh) {
-    HostTask task{client_, stored_.roll.id(), name_, stored_.roll.options(), host, directive_};
+    const auto options = [this] {
+      const MutexLock lock(mutex_);
+      return roll_options_;
+    };
+    HostTask task{client_, stored_.roll.id(), name_, options, host, directive_};
     std::vector<std::string> lodgers;
     if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
       lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
@@ -279,7 +288,7 @@ class Runner {
             std::this_thread::sleep_for(10ms);
           stocking.reset();
           // The write that began the host may have been held up for any length of time.
-          Ending ending = fresh && !is_open_now(task.options.window())
+          Ending ending = fresh && !is_open_now(task.options().window())
                               ? Ending{.step = task.host.step(), .put_off = true}
                           : task.host.step() == RollHost::SERVICING ? service(task, emptied)
                                                                     : perform(task, lodgers);
@@ -302,9 +311,9 @@ class Runner {
     if (!earlier.ok()) return {RollHost::DRAINING, earlier.status()};
     if (!earlier->empty()) return {.step = kStep, .earlier_hook = *earlier};
     const int64_t began_ms = unix_ms();
-    auto [result, lines] =
-        run_hook(*options_.hook, host, hook_timeout(task.options),
-                 [&](const std::string& line) { options_.log.quote_hook(host, line); });
+    auto [result, lines] = run_hook(
+        *options_.hook, host, [&] { return hook_timeout(task.options()); },
+        [&](const std::string& line) { options_.log.quote_hook(host, line); });
     const int64_t ended_ms = unix_ms();
     if (!absl::IsDeadlineExceeded(result)) task.end_hook();
     return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
@@ -314,6 +323,14 @@ class Runner {
   std::string drained_to(const RollHost& host) const {
     if (!host.destination().empty() || host.lodgers().empty()) return host.destination();
     return client_.registry().vm(host.lodgers(0)).value_or(records::Vm()).host();
+  }
+
+  static Ending await_return(const HostTask& task) {
+    Ending ending{RollHost::RETURNING};
+    HostTask noting = task;
+    noting.options = [&] { return ending.judged_by.emplace(task.options()); };
+    ending.result = noting.await_return();
+    return ending;
   }
 
   Ending perform(const HostTask& task, const std::vector<std::string>& lodgers) const {
@@ -326,11 +343,11 @@ class Runner {
       for (const auto& [owner, vms] : task.locate(lodgers).value_or(HostTask::Owners()))
         involved.push_back(owner);
     }
-    Ending ending{host.step(), draining                             ? task.empty_host()
-                               : host.step() == RollHost::REFILLING ? task.refill(lodgers)
-                                                                    : task.await_return()};
+    Ending ending = is_moving(host)
+                        ? Ending{host.step(), draining ? task.empty_host() : task.refill(lodgers)}
+                        : await_return(task);
     if (is_moving(host) && !ending.result.ok()) task.outlast_moves();
-    if (draining && ending.result.ok() && task.options.expect_restart())
+    if (draining && ending.result.ok() && task.options().expect_restart())
       ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
     if (draining) involved.push_back(drained_to(host));
     for (const std::string& name : involved) {
@@ -338,7 +355,7 @@ class Runner {
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
         ending.seen.push_back(*std::move(seen));
     }
-    if (draining && ending.result.ok() && !task.options.exec().empty())
+    if (draining && ending.result.ok() && !task.options().exec().empty())
       ending.result = check_ready_for_hook(host.name(), ending.seen);
     return ending;
   }
@@ -355,6 +372,7 @@ class Runner {
   std::atomic<Directive> directive_ = Directive::kGoOn;
   Notifier ended_;
   Mutex mutex_;
+  api::RollOptions roll_options_ GUARDED_BY(mutex_);          // Where all tasks read them.
   std::map<std::string, Ending> endings_ GUARDED_BY(mutex_);  // Kept until they are stored.
   std::map<std::string, std::jthread> tasks_;
 };

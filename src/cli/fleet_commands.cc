@@ -78,8 +78,12 @@ Result<Report> run(const Client& client, const Roll& roll, std::optional<std::st
                  roll.id());
   }
   ASSIGN_OR_RETURN(const Roll last, std::move(ended));
-  return Report{as_json(last), format_details(last),
-                last.state() == hoped ? Exit::kDone : Exit::kFailed};
+  // A cancel fails a host that was moving only if its VMs are not back in service.
+  bool as_hoped = last.state() == hoped;
+  for (int i = 0; i < std::min(roll.hosts_size(), last.hosts_size()); ++i) {
+    if (is_moving(roll.hosts(i)) && last.hosts(i).step() == api::RollHost::FAILED) as_hoped = false;
+  }
+  return Report{as_json(last), format_details(last), as_hoped ? Exit::kDone : Exit::kFailed};
 }
 
 Result<Report> take_over(const Client& client, const Roll& found, RollFlags& flags) {

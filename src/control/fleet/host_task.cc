@@ -39,6 +39,13 @@ class Poll {
 
 Status called_off() { return error(Code::kCancelled, "it was called off"); }
 
+Status in_quarantine(const api::Migration& migration, const auto& vms) {
+  return error(Code::kDataLoss,
+               "migration {0} has left VMs in quarantine on {1}, which must not be switched off; "
+               "see `caravan migration show {0}`: {2}",
+               migration.id(), migration.source(), fmt::join(vms, ", "));
+}
+
 // A holder that is away for its own maintenance will be held to the template when it returns. An
 // agent corrects the registry before it answers, so the last holder to return sees the loss.
 Result<bool> is_with_one_in_service(const Client& client, const api::Roll& roll,
@@ -212,6 +219,13 @@ Result<uint32_t> HostTask::count_vms_when_quiet() const {
       return error(Code::kUnavailable, "it is unreachable");
     RETURN_IF_ERROR(check_same_api(now.name(), now.version()));
     if (open.empty()) return now.vms() + now.vms_arriving();
+    // Only an operator can settle such a migration, so it is no use waiting.
+    for (const MigrationEntry& entry : open) {
+      if (now.vms_set_aside().empty() || entry.record.status().source() != host.name()) continue;
+      const Result<api::Migration> status = show_migration(client, entry.record.status().id());
+      if (status.ok() && !status->quarantined_vms().empty())
+        return in_quarantine(*status, status->quarantined_vms());
+    }
     if (directive != Directive::kCancel) continue;
     const auto outbound = std::ranges::find_if(open, [&](const MigrationEntry& entry) {
       return entry.record.status().source() == host.name();
@@ -292,10 +306,9 @@ Status HostTask::see_through(api::Migration status) const {
                      if (directive == Directive::kCancel && !is_final(latest)) cancel(latest);
                      return directive != Directive::kLeave;
                    }));
-  if (!status.quarantined_vms().empty())
-    return error(Code::kAborted, "migration {} has left VMs in quarantine", status.id());
+  if (!status.quarantined_vms().empty()) return in_quarantine(status, status.quarantined_vms());
   if (!status.missing_vms().empty() || !status.resolved_vms().empty())
-    return error(Code::kAborted, "VMs of migration {} are missing", status.id());
+    return error(Code::kDataLoss, "VMs of migration {} are missing", status.id());
   if (status.state() == api::Migration::COMMITTED) return ok();
   return error(Code::kAborted, "migration {} did not commit: {}", status.id(), status.reason());
 }

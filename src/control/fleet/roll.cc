@@ -261,7 +261,10 @@ void take_over(Roll& roll, const std::string& runner) {
 void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t now_ms) {
   RollHost* const member = find_host(roll, host.name());
   if (member == nullptr || !is_under_way(*member)) return;
-  if (member->step() == RollHost::DRAINING) {
+  if (roll.state() == Roll::CANCELLING && is_moving(*member) && absl::IsDataLoss(result)) {
+    release(*member);
+    end_turn(*member, RollHost::FAILED, message_of(result), now_ms);
+  } else if (member->step() == RollHost::DRAINING) {
     member->set_incarnation(host.incarnation());
     end_drain(roll, *member, result, now_ms);
     if (is_under_way(*member)) note_templates(*member, host);

@@ -1,0 +1,68 @@
+"""What operators do while a roll has a host in hand."""
+
+import signal
+
+import pytest
+from harness import FAILED, apply_herd, wait_until
+
+
+def amend(fleet, option, value, *flags):
+    fleet.start("roll", "--exec", fleet.hook, *flags)
+    wait_until(lambda: fleet.status()["options"][option] == value, f"the roll to have {flags}")
+
+
+def await_an_absent_host(cluster, fleet, *flags):
+    host = cluster.add_host("a")
+    held = fleet.hold("a")
+    fleet.roll(*flags)
+    wait_until(fleet.hooked, "the hook")
+    host.kill_agent(signal.SIGTERM)
+    held.unlink()
+    wait_until(lambda: fleet.steps()["a"] == "returning", "the hook to end")
+    return host
+
+
+def last_word_on_the_host(fleet):
+    wait_until(lambda: fleet.status()["ended_unix_ms"], "the roll to end")
+    return fleet.status()["hosts"][0]["reason"]
+
+
+def test_a_restart_that_is_expected_late_holds_for_the_host_that_is_awaited(cluster, fleet):
+    host = await_an_absent_host(cluster, fleet)
+    amend(fleet, "expect_restart", True, "--expect-restart")
+    host.start()
+    wait_until(lambda: host.followers() or fleet.steps()["a"] == "done", "the roll to see it")
+    amend(fleet, "return_timeout_ms", 1, "--return-timeout", "1ms")
+    assert "has not restarted" in last_word_on_the_host(fleet)
+    assert fleet.hosts_that_are("cordoned") == {"a"}
+
+
+def test_a_new_return_timeout_holds_for_the_host_that_is_awaited(cluster, fleet):
+    await_an_absent_host(cluster, fleet)
+    amend(fleet, "return_timeout_ms", 1, "--return-timeout", "1ms")
+    assert "has not returned" in last_word_on_the_host(fleet)
+
+
+def test_a_new_hook_timeout_holds_for_the_hook_that_runs(cluster, fleet):
+    cluster.add_host("a")
+    fleet.hold("a")
+    fleet.roll()
+    wait_until(fleet.hooked, "the hook")
+    amend(fleet, "hook_timeout_ms", 1, "--hook-timeout", "1ms")
+    assert "--hook-timeout" in last_word_on_the_host(fleet)
+
+
+@pytest.mark.parametrize("runner_dies", [False, True])
+def test_a_cancel_that_puts_vms_in_quarantine_fails_and_says_so(cluster, fleet, runner_dies):
+    cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    apply_herd(cluster)
+    reached = b.stop_at("confirmed")
+    runner = fleet.roll()
+    reached()
+    if runner_dies:
+        runner.kill()
+    b.kill()
+    roll = cluster.cli("fleet", "cancel", expect=FAILED)
+    assert (roll["state"], roll["hosts"][0]["step"]) == ("cancelled", "failed")
+    assert "quarantine" in roll["hosts"][0]["reason"] and "web-0" in roll["hosts"][0]["reason"]

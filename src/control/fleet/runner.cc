@@ -315,7 +315,10 @@ class Runner {
         *options_.hook, host, [&] { return hook_timeout(task.options()); },
         [&](const std::string& line) { options_.log.quote_hook(host, line); });
     const int64_t ended_ms = unix_ms();
-    if (!absl::IsDeadlineExceeded(result)) task.end_hook();
+    // A reboot that it has ordered is a part of it, so the host then notes its end on its return.
+    const bool goes_on =
+        result.ok() ? task.options().expect_restart() : absl::IsDeadlineExceeded(result);
+    if (!goes_on) task.end_hook();
     return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
   }
 

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "agent/host/migration_options.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "cli/command.h"
@@ -129,6 +130,7 @@ bool agrees_to(const std::string& question) {
 
 Result<Report> roll(const Client& client, StartFlags& flags) {
   const api::RollOptions wanted = flags.options.over_defaults(0);
+  RETURN_IF_ERROR(check_options(wanted.migration()));
   ASSIGN_OR_RETURN(const std::optional<Roll> same, find_same_roll(client.store(), wanted));
   if (same && flags.dry_run) return plan_takeover(client, same->id(), flags);
   if (same) return take_over(client, *same, flags.options);

@@ -66,3 +66,10 @@ def test_a_cancel_that_puts_vms_in_quarantine_fails_and_says_so(cluster, fleet, 
     roll = cluster.cli("fleet", "cancel", expect=FAILED)
     assert (roll["state"], roll["hosts"][0]["step"]) == ("cancelled", "failed")
     assert "quarantine" in roll["hosts"][0]["reason"] and "web-0" in roll["hosts"][0]["reason"]
+
+
+def test_no_roll_starts_with_a_flag_that_no_drain_takes(cluster):
+    cluster.add_host("a")
+    for flags in (("--bandwidth", "500kbit"), ("--max-stall", "2h", "--dry-run")):
+        cluster.cli.error("fleet", "roll", *flags)
+    assert cluster.cli("fleet", "list") == []

@@ -4,23 +4,13 @@
 #include <set>
 
 #include "agent/host/arrived.h"
+#include "agent/host/migration_options.h"
 
 namespace caravan {
 namespace {
 
 constexpr size_t kRemembered = 64;
 constexpr size_t kMostProvisos = 16;
-
-Status check_options(const api::MigrationOptions& options) {
-  constexpr Duration kYear = 365 * 24h;
-  if (!api::MigrationOptions::Mode_IsValid(options.mode())) return invalid("unknown mode");
-  RETURN_IF_ERROR(check_bandwidth(options.bandwidth_bits_per_s()));
-  if (options.max_stall_us() > uint64_t{1h / 1us} ||
-      std::max(options.timeout_ms(), options.resume_within_ms()) > uint64_t{kYear / 1ms}) {
-    return invalid("the stall can be at most an hour, and the other times at most a year");
-  }
-  return ok();
-}
 
 api::Migration describe_new(const Host& host, const api::StartMigrationRequest& request,
                             const std::string& operator_name) {

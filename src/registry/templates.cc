@@ -212,6 +212,18 @@ Status Registry::hold_template(const Incarnation& self, const records::Template&
     read.tag = free ? decide_tag(read.tag, read.generation, record)
                     : hear_report(read.tag, read.generation, holding);
     Transaction write = recording_with_tag(self, read, holding);
+    // A roll answers only for the templates that it has seen before its hook.
+    if (holding.copies_size() > read.holding_of(self.host).copies_size()) {
+      const KeyRange hold = KeyRange::only(keys::held(self.host));
+      ASSIGN_OR_RETURN(const Snapshot found, store_->read({hold}));
+      if (found.has(hold.begin)) {
+        return error(Code::kFailedPrecondition,
+                     "host {} takes no new template while a roll has it in hand, since the hook "
+                     "may reinstall it; see `caravan fleet status`",
+                     self.host);
+      }
+      write.conditions.push_back(Condition::absent(hold));
+    }
     const KeyRange holders = KeyRange::under(keys::template_holder(read.name));
     if (free)
       write.conditions.push_back(Condition::not_written_since(holders, read.stored.revision));

@@ -73,3 +73,18 @@ def test_no_roll_starts_with_a_flag_that_no_drain_takes(cluster):
     for flags in (("--bandwidth", "500kbit"), ("--max-stall", "2h", "--dry-run")):
         cluster.cli.error("fleet", "roll", *flags)
     assert cluster.cli("fleet", "list") == []
+
+
+def test_a_host_takes_no_new_template_while_its_hook_runs(cluster, fleet):
+    cluster.add_hosts("a", "b")
+    cluster.cli("template", "create", "old", "--host", "b", "--size", "1MiB")
+    held = fleet.hold("a")
+    fleet.roll()
+    wait_until(lambda: "a" in fleet.hooked(), "the hook")
+    create = ("template", "create", "new", "--host", "a", "--size", "1MiB")
+    assert "in hand" in cluster.cli.error(*create, expect=FAILED)
+    assert "in hand" in cluster.cli.error("template", "copy", "old", "--to", "a", expect=FAILED)
+    assert cluster.hosts["a"].show()["templates"] == []
+    held.unlink()
+    fleet.wait_for("done")
+    cluster.cli(*create)

@@ -43,6 +43,13 @@ Status forgotten(const std::string& host, const std::string& id) {
   return error(Code::kDataLoss, "etcd has forgotten migration {} of host {}", id, host);
 }
 
+Transaction plan_erasure(const records::Vm& recorded) {
+  const std::string key = keys::vm(recorded.name());
+  return {
+      .conditions = {Condition::equals(key, recorded.SerializeAsString())},
+      .writes = {Write::erase(key), Write::erase(keys::vm_on(recorded.host(), recorded.name()))}};
+}
+
 Status until_applied(const std::function<Result<bool>()>& attempt) {
   // Each loss is another writer's gain, so only a crowd on the same keys can use these up.
   constexpr int kMaxAttempts = 64;

@@ -32,6 +32,9 @@ Status unknown_migration(const std::string& id);
 // DATA_LOSS, for a host that holds guests of a migration, and so knows that it had a record.
 Status forgotten(const std::string& host, const std::string& id);
 
+// Erases a VM's keys, if that record still stands.
+Transaction plan_erasure(const records::Vm& recorded);
+
 // Runs `attempt`, which reads and then writes on the condition that what it read still stands,
 // until it says that its write was applied.
 Status until_applied(const std::function<Result<bool>()>& attempt);

@@ -217,10 +217,9 @@ Result<bool> give_up_host(Store& store, const std::string& host) {
   return hearing.awaited || hearing.given_up;
 }
 
-Status note_deleted(Store& store, const std::string& host) {
-  RETURN_IF_ERROR(give_up_host(store, host).status());
-  ASSIGN_OR_RETURN(const auto now, read_hearing(store, host));
-  return store.transact({.writes = {new_edition(host, now)}}).status();
+std::vector<Write> farewell_to(const std::string& host, const Snapshot& snapshot) {
+  if (snapshot.has(keys::awaited(host))) return hearing_from(host, kGivenUp, snapshot).writes;
+  return {new_edition(host, snapshot)};
 }
 
 Result<Recovery> read_recovery(Store& store) {
@@ -249,7 +248,7 @@ Status check_nobody_awaited(Store& store, std::string_view what, const std::stri
   now.entries.erase(keys::awaited(but));
   if (now.entries.empty()) return ok();
   std::vector<std::string> hosts = names_under(now, keys::awaited());
-  if (hosts.empty()) return error(Code::kUnavailable, "the registry is beginning a recovery");
+  if (hosts.empty()) hosts = {"the hosts"};  // The recovery is only beginning.
   if (hosts.size() > kMostNamed) {
     hosts.resize(kMostNamed);
     hosts.back() += " and others";

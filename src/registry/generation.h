@@ -31,10 +31,8 @@ Status begin_generation(Store& store, GenerationId after, records::Generation ne
 records::Generation generation_in(const Snapshot& snapshot);
 Condition same_generation(const Snapshot& snapshot);
 std::string heard_key(const std::string& host, GenerationId id);
-// It is there once the host has rejoined, and is empty if the host remembered an earlier
-// generation.
+// It is there once the host has rejoined.
 std::string met_key(const std::string& host, GenerationId id);
-inline constexpr const char* kWithoutMemo = "without memo";
 
 // Where one host stands in the current generation.
 struct Hearing {
@@ -59,8 +57,9 @@ Status note_spoken(Store& store, GenerationId generation, const std::string& hos
 Status await_hosts(Store& store, GenerationId generation, std::span<const std::string> hosts);
 // An operator's word that the host has nothing to say. False if it is neither awaited nor given up.
 Result<bool> give_up_host(Store& store, const std::string& host);
-// Gives it up, and has its neighbours forget it.
-Status note_deleted(Store& store, const std::string& host);
+// For a host that is deleted: gives it up if it is awaited, and has its neighbours forget it. The
+// snapshot needs the generation, and the key by which the host is awaited.
+std::vector<Write> farewell_to(const std::string& host, const Snapshot& snapshot);
 
 struct Recovery {
   GenerationId id() const { return GenerationId{generation.id()}; }

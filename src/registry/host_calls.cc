@@ -144,7 +144,8 @@ class Call {
         return registry_.close_migration(request.close_migration().status(),
                                          request.close_migration().overwrite());
       case Request::kFindMigration:
-        return give(registry_.migration(request.find_migration()));
+        RETURN_IF_ERROR(give(registry_.migration(request.find_migration())));
+        return add_source();
       case Request::kOpenIds:
         return give(registry_.open_ids_of(host));
       case Request::kExpireMigrations: {
@@ -166,6 +167,16 @@ class Call {
   records::Migration move(const Request& request) const {
     return decode<records::Migration>(records_, keys::migration_record(migration_named(request)))
         .value_or(records::Migration());
+  }
+
+  // For the destination's memo.
+  Status add_source() {
+    const std::string& source = answer_.migration().record().status().source();
+    if (source == self_.host) return ok();
+    ASSIGN_OR_RETURN(const Snapshot found,
+                     store_.glance({KeyRange::only(keys::host_record(source))}));
+    give(host_in(found, source)).IgnoreError();
+    return ok();
   }
 
   template <typename Value>

@@ -95,15 +95,6 @@ Status check_held(const Incarnation& self, const std::string& address, const Sna
                holder->record.api_address());
 }
 
-// Whatever machine comes back under the name takes no VMs until an operator says so. The cordon has
-// a reason, so no roll lifts it.
-std::string cordon_of_deleted(std::string earlier, const std::string& by) {
-  constexpr const char* kReason = "it was deleted";
-  if (!earlier.starts_with(keys::kBy)) earlier = keys::kBy + by;
-  if (earlier.ends_with(kReason)) return earlier;
-  return earlier + (earlier.find('\n') == std::string::npos ? "\n" : "; ") + kReason;
-}
-
 Status set_cordon(Store& store, const std::string& host, const std::optional<std::string>& by,
                   const std::string& reason = "") {
   const std::string key = keys::cordoned(host);
@@ -240,48 +231,6 @@ Status Registry::cordon(const std::string& host, const std::string& by, const st
 
 Status Registry::uncordon(const std::string& host) {
   return set_cordon(*store_, host, std::nullopt);
-}
-
-Result<Incarnation> Registry::seize_host(const std::string& host) {
-  Incarnation seized{host};
-  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-    const KeyRange alive = KeyRange::only(keys::alive(host));
-    const KeyRange latest = KeyRange::only(keys::incarnation(host));
-    ASSIGN_OR_RETURN(const Snapshot before, store_->read({alive, latest}));
-    if (before.has(alive.begin))
-      return error(Code::kFailedPrecondition, "host {} has an agent that is alive", host);
-    seized.number = incarnation_in(before, host) + 1;
-    return try_write(*store_,
-                     {.conditions = {Condition::absent(alive),
-                                     Condition::not_written_since(latest, before.revision)},
-                      .writes = {{latest.begin, std::to_string(seized.number)}}});
-  }));
-  return seized;
-}
-
-Status Registry::remove_host(const Incarnation& seized, const std::string& by) {
-  const std::string& host = seized.host;
-  return until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot before, read_as(*store_, seized,
-                                                    {KeyRange::under(keys::template_on(host)),
-                                                     KeyRange::only(keys::cordoned(host))}));
-    ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, vms_on(host));
-    if (!vms.empty() || !names_under(before, keys::template_on(host)).empty())
-      return error(Code::kFailedPrecondition, "host {} still has VMs or templates", host);
-    // A commit can give a host VMs without touching its index.
-    Transaction removal{
-        .conditions = {
-            is_current(seized),
-            Condition::not_written_since(KeyRange::under(keys::vm_on(host)), before.revision),
-            Condition::not_written_since(KeyRange::under(keys::moving()), before.revision)}};
-    for (const auto key :
-         {keys::host_record, keys::figures, keys::roster, keys::removals, keys::probed}) {
-      removal.writes.push_back(Write::erase(key(host)));
-    }
-    removal.writes.push_back(
-        {keys::cordoned(host), cordon_of_deleted(before.value_of(keys::cordoned(host)), by)});
-    return try_write(*store_, removal);
-  });
 }
 
 }  // namespace caravan

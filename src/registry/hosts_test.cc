@@ -31,45 +31,6 @@ TEST_P(HostsTest, ListsHostsByName) {
   EXPECT_THAT(registry_.cordon("x", "ada"), unknown);
 }
 
-TEST_P(HostsTest, OnlyAnEmptyHostThatIsDownIsRemovedAndItsAgentIsShutOut) {
-  const std::vector<records::Vm> vms = group_on(a_, 1);
-  must(registry_.add_vms(a_, vms));
-  EXPECT_THAT(registry_.seize_host("a"), FailsWith(Code::kFailedPrecondition, "alive"));
-  must(registry_.sign_off(a_));
-  const Incarnation seized = must(registry_.seize_host("a"));
-  EXPECT_THAT(registry_.keep_alive(a_), kReplaced);
-  EXPECT_THAT(registry_.remove_host(seized), FailsWith(Code::kFailedPrecondition, "VMs"));
-
-  must(registry_.tombstone_vms(vms));
-  unruly_->repeats = true;
-  must(registry_.remove_host(seized));
-  EXPECT_EQ(must(registry_.hosts()).size(), 2);
-  EXPECT_GT(start("a").number, seized.number);
-  EXPECT_EQ(must(registry_.tombstones_of("a")).size(), 1);
-}
-
-TEST_P(HostsTest, AHostThatReturnsAsItIsRemovedStays) {
-  must(registry_.sign_off(a_));
-  unruly_->before_next_write([&] { must(registry_.keep_alive(a_)); });
-  EXPECT_THAT(registry_.seize_host("a"), FailsWith(Code::kFailedPrecondition, "alive"));
-
-  must(registry_.sign_off(a_));
-  const Incarnation seized = must(registry_.seize_host("a"));
-  unruly_->before_next_write([&] { start("a"); });
-  EXPECT_THAT(registry_.remove_host(seized), kReplaced);
-  EXPECT_TRUE(alive("a"));
-}
-
-TEST_P(HostsTest, AHostThatIsGivenVmsAsItIsRemovedStays) {
-  const std::vector<records::Vm> vms = group_on(b_, 1);
-  must(registry_.add_vms(b_, vms));
-  must(registry_.open_migration(b_, move_of(vms, "m1", a_)));
-  must(registry_.sign_off(a_));
-  const Incarnation seized = must(registry_.seize_host("a"));
-  unruly_->before_next_write([&] { must(registry_.commit(b_, move_of(vms, "m1", a_), 0)); });
-  EXPECT_THAT(registry_.remove_host(seized), FailsWith(Code::kFailedPrecondition, "VMs"));
-}
-
 TEST_P(HostsTest, ARosterCountsOnlyWhileTheAgentThatWroteItIsAlive) {
   for (const Incarnation& host : {a_, b_, c_}) must(registry_.publish_roster(host, {}));
   must(registry_.sign_off(a_));

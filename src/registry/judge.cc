@@ -48,10 +48,8 @@ Ruling judge(const Copy& copy, const Evidence& evidence) {
   // tombstone.
   const bool guessed = exists && evidence.bequeathed && record.epoch() == vm.epoch() + 1;
   const bool outranked = exists && !here && record.epoch() >= vm.epoch() && !guessed;
-  if (outranked || evidence.passed_over || (evidence.bequeathed && !exists)) {
-    if (copy.never_moved()) return {};  // There can be no other.
+  if (outranked || evidence.passed_over || (evidence.bequeathed && !exists))
     return {Ruling::kStop, "etcd has given it to another host"};
-  }
 
   if (copy.state() == Copy::LEAVING) return {Ruling::kWait};
   if (!evidence.record || guessed) return {Ruling::kRecord};

@@ -41,11 +41,6 @@ Copy leaving() { return copy(Copy::LEAVING, "m-1"); }
 Copy in_round() { return copy(Copy::BUSY, "m-1"); }
 Copy stopped() { return copy(Copy::STOPPED); }
 Copy unsettled() { return copy(Copy::STOPPED, "m-1"); }
-Copy native() {
-  Copy native = resident();
-  native.set_never_moved(true);
-  return native;
-}
 
 struct Row {
   Copy copy;
@@ -86,7 +81,6 @@ TEST(Judge, OnlyItsOwnTombstoneEndsACopy) {
       {stopped(), {.tombstone = 6}, kKeep},
       {resident(), {.tombstone = 6}, kStop},
       {resident(), {.tombstone = 4}, kStop},
-      {native(), {.tombstone = 0}, kStop},
   });
 }
 
@@ -110,7 +104,6 @@ TEST(Judge, OfTwoCopiesTheEarlierIsStopped) {
       {resident(), {.record = on("b", 4), .owner = kRuns, .spoken = false, .recovering = true}, kRecord},
       {resident(), {.passed_over = true}, kStop},
       {resident(), {.record = on("b", 4), .passed_over = true, .spoken = false, .recovering = true}, kStop},
-      {native(), {.record = on("b", 6)}, kKeep},
   });
 }
 
@@ -173,7 +166,7 @@ std::vector<Evidence> all_evidence() {
 
 TEST(Judge, OnAnyEvidenceNothingIsFreedWithoutATombstoneAndOnlyAResidentIsRecorded) {
   for (const Evidence& evidence : all_evidence()) {
-    for (const Copy& each : {resident(), leaving(), in_round(), stopped(), unsettled(), native()}) {
+    for (const Copy& each : {resident(), leaving(), in_round(), stopped(), unsettled()}) {
       const Ruling::Action action = judge(each, evidence).action;
       ASSERT_TRUE(action != kEnd || evidence.tombstone >= kEpoch);
       ASSERT_TRUE(action != kRecord || each.state() == Copy::RESIDENT);

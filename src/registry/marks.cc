@@ -13,8 +13,14 @@ std::string uid_of(const records::Vm& vm) { return std::to_string(vm.uid()); }
 
 }  // namespace
 
-Write tombstone_of(const records::Vm& vm) {
-  return {keys::tombstone(vm.host(), uid_of(vm)), fmt::format("{}\n{}", vm.name(), vm.epoch())};
+// A record that its host has not confirmed since etcd lost data may be of a VM that has moved on,
+// to a host that has yet to speak. That host gets no tombstone, so its copy is overruled.
+std::vector<Write> marks_of_deletion(const records::Vm& vm, const Hearing& host, bool disputed) {
+  std::vector<Write> marks = {
+      {keys::tombstone(vm.host(), uid_of(vm)), fmt::format("{}\n{}", vm.name(), vm.epoch())}};
+  if (host.generation != GenerationId::kNone && (!host.spoken || disputed))
+    marks.push_back(overruling_of(vm, host.generation));
+  return marks;
 }
 
 // Release 0.1.0 wrote a signature after the name and the epoch.

@@ -13,7 +13,8 @@
 
 namespace caravan {
 
-Write tombstone_of(const records::Vm& vm);
+// A tombstone, and perhaps more. `disputed` is whether the VM's host has a finding under its name.
+std::vector<Write> marks_of_deletion(const records::Vm& vm, const Hearing& host, bool disputed);
 // The epoch in which it was deleted on its host.
 std::optional<uint64_t> tombstone_in(const Snapshot& snapshot, const records::Vm& vm);
 

@@ -38,7 +38,43 @@ bool note_peer(const Request& request, const Answer& answer, records::Memo& memo
   return true;
 }
 
+// A mere neighbour gives way to the hosts with which this one has had to do.
+bool note_address(const records::Peer& peer, bool mere_neighbour, records::Memo& memo) {
+  constexpr int kMostPeers = 32;
+  auto& peers = *memo.mutable_peers();
+  auto known = std::ranges::find(peers, peer.host(), &records::Peer::host);
+  if (known == peers.end()) {
+    if (peers.size() < kMostPeers) {
+      peers.Add();
+      std::rotate(peers.begin(), peers.end() - 1, peers.end());
+    }
+    known = peers.begin();
+  }
+  const bool is_news = known->SerializeAsString() != peer.SerializeAsString();
+  *known = peer;
+  if (!mere_neighbour) std::rotate(known, known + 1, peers.end());
+  return is_news;
+}
+
+bool note_addresses(const Request& request, const Answer& answer, records::Memo& memo) {
+  bool changed = false;
+  for (const records::Peer& peer : answer.neighbours().peers())
+    changed |= note_address(peer, /*mere_neighbour=*/true, memo);
+  for (const calls::Host& host : answer.hosts()) {
+    if (!request.has_holders_of() && host.record().name() != request.host())
+      changed |= note_address(peer_of(host.record()), /*mere_neighbour=*/false, memo);
+  }
+  return changed;
+}
+
 }  // namespace
+
+records::Peer peer_of(const records::Host& host) {
+  records::Peer peer;
+  peer.set_host(host.name());
+  peer.set_address(host.data_address());
+  return peer;
+}
 
 void Membership::take_over(records::Memo memo, Hooks hooks) {
   hooks_ = std::move(hooks);
@@ -54,6 +90,11 @@ records::Memo Membership::memo() const {
 uint64_t Membership::losses() const {
   const MutexLock lock(mutex_);
   return losses_;
+}
+
+uint64_t Membership::answered_syncs() const {
+  const MutexLock lock(mutex_);
+  return answered_syncs_;
 }
 
 void Membership::note_hook(const std::string& roll, bool running) {
@@ -74,7 +115,7 @@ Result<Answer> Membership::send(Request request, std::optional<int64_t> seen) {
   if (replaced_) request.clear_incarnation();
   lock.unlock();
   ASSIGN_OR_RETURN(Answer answer, channel_(request));
-  if (answer.must_rejoin()) return rejoin(request, answer.stamp().generation());
+  if (answer.must_rejoin()) return rejoin(request);
   lock.lock();
   // What the registry did in a generation that the host has left may have been lost with it.
   if (request.stamp().generation() != memo_.stamp().generation()) return overtaken();
@@ -96,14 +137,17 @@ bool Membership::take(const Request& request, const Answer& answer) {
     roster_ = answer.neighbours().roster();
     syncs_to_pass_ = memo_.neighbours_size() < kManyNeighbours ? 0 : kSyncsBetweenAsking;
   }
-  const bool later = of_one_run(answer.stamp(), memo_.stamp()) &&
+  // A member that answers from memory has worked throughout, so its stamp may be of a later run.
+  const bool later = answer.stamp().generation() == memo_.stamp().generation() &&
                      answer.stamp().revision() > memo_.stamp().revision();
   if (later) *memo_.mutable_stamp() = answer.stamp();
-  return note_peer(request, answer, memo_) || later || answer.has_neighbours();
+  if (answer.has_synced()) ++answered_syncs_;
+  const bool moved = note_addresses(request, answer, memo_);
+  return note_peer(request, answer, memo_) || moved || later || answer.has_neighbours();
 }
 
 // Several threads may do this at once, and the first to be answered counts.
-Result<Answer> Membership::rejoin(const Request& refused, uint64_t generation) {
+Result<Answer> Membership::rejoin(const Request& refused) {
   Request request;
   request.set_host(refused.host());
   calls::Rejoining& rejoining = *request.mutable_rejoin();
@@ -113,7 +157,7 @@ Result<Answer> Membership::rejoin(const Request& refused, uint64_t generation) {
   if (record_.incarnation() != 0) *rejoining.mutable_record() = record_;
   lock.unlock();
   const uint64_t left = refused.stamp().generation();
-  if (generation != left) rejoining.set_revocations(hooks_.revocations());
+  rejoining.set_revocations(hooks_.revocations());
   ASSIGN_OR_RETURN(Answer answer, channel_(request));
   if (answer.code() != 0 || answer.overtaken()) return answer;
 

@@ -10,6 +10,8 @@
 
 namespace caravan {
 
+records::Peer peer_of(const records::Host& host);
+
 // A host's side of stamps.h. It stamps each request, and rejoins a registry that asks for it, so
 // that the agent goes on as the same incarnation. Thread-safe.
 class Membership {
@@ -27,6 +29,7 @@ class Membership {
   void take_over(records::Memo memo, Hooks hooks);
   records::Memo memo() const;
   uint64_t losses() const;  // How often this agent has had to leave one generation for another.
+  uint64_t answered_syncs() const;
   void note_hook(const std::string& roll, bool running);
 
   // With `seen`, the request rests on what was read at that revision. If the host has had to
@@ -34,7 +37,7 @@ class Membership {
   Result<calls::Answer> send(calls::Request request, std::optional<int64_t> seen);
 
  private:
-  Result<calls::Answer> rejoin(const calls::Request& refused, uint64_t generation);
+  Result<calls::Answer> rejoin(const calls::Request& refused);
   bool take(const calls::Request& request, const calls::Answer& answer) REQUIRES(mutex_);
 
   const Channel channel_;
@@ -46,6 +49,7 @@ class Membership {
   int syncs_to_pass_ GUARDED_BY(mutex_) = 0;  // Before it asks for them again.
   int64_t seen_ GUARDED_BY(mutex_) = 0;       // The latest revision in any answer.
   uint64_t losses_ GUARDED_BY(mutex_) = 0;
+  uint64_t answered_syncs_ GUARDED_BY(mutex_) = 0;
   bool replaced_ GUARDED_BY(mutex_) = false;
 };
 

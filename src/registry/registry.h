@@ -54,12 +54,6 @@ class Registry {
   // reason.
   Status cordon(const std::string& host, const std::string& by, const std::string& reason = "");
   Status uncordon(const std::string& host);
-  // Takes the next incarnation of a host that shows no sign of life, so that an agent which is only
-  // cut off can write no more. FAILED_PRECONDITION if the host is alive.
-  Result<Incarnation> seize_host(const std::string& host);
-  // Forgets a host that was seized. FAILED_PRECONDITION if it owns a VM or holds a template. Its
-  // incarnation, its tombstones and its claims stay, since it needs them if it ever returns.
-  Status remove_host(const Incarnation& seized, const std::string& by = "");
 
   // Ports.
 

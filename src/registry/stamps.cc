@@ -12,6 +12,7 @@
 #include "base/random.h"
 #include "registry/access.h"
 #include "registry/keys.h"
+#include "registry/membership.h"
 
 namespace caravan {
 namespace {
@@ -35,18 +36,6 @@ std::string seal_of(const Stamp& stamp, const std::string& secret) {
              reinterpret_cast<const unsigned char*>(facts.data()), sizeof facts, seal.data(),
              nullptr) != nullptr);
   return {seal.begin(), seal.begin() + kSealBytes};
-}
-
-Stamp stamp_of(const Snapshot& snapshot) {
-  const Generation generation = generation_in(snapshot);
-  const records::Run run = run_in(snapshot);
-  Stamp stamp;
-  stamp.set_generation(generation.id());
-  stamp.set_began_unix_ms(generation.began_unix_ms());
-  stamp.set_run(run.id());
-  stamp.set_revision(raw(snapshot.revision));
-  if (!run.secrets().empty()) stamp.set_seal(seal_of(stamp, run.secrets(0)));
-  return stamp;
 }
 
 // Whether the stamp proves that the registry once knew more than it does `now`. Its revision may
@@ -117,13 +106,24 @@ Status meet(Store& store, const std::string& host, const records::Memo& memo, co
     RETURN_IF_ERROR(await_hosts(store, hearing.generation, names));
   }
   Transaction meeting{.conditions = {same_generation(now), Condition::absent(KeyRange::only(met))},
-                      .writes = {{met, remembers ? "" : kWithoutMemo}}};
+                      .writes = {{met, ""}}};
   // A hook may be what has wiped the host's memo.
   const bool may_be_wiped = !remembers && (hearing.recovering || hearing.given_up) &&
                             generation_in(now).cause() != Generation::UPGRADED;
   if (may_be_wiped || check_name("roll", memo.hook()).ok()) {
     meeting.writes.push_back(
         {keys::forgotten_hook(host), may_be_wiped ? keys::kAnyRoll : memo.hook()});
+  }
+  // Its roll's cordon may have been lost, and the hook may yet reboot it.
+  if (check_name("roll", memo.hook()).ok()) {
+    const KeyRange cordon = KeyRange::only(keys::cordoned(host));
+    ASSIGN_OR_RETURN(const Snapshot before, store.read({cordon}));
+    if (!before.value_of(cordon.begin).starts_with(keys::kBy)) {
+      meeting.writes.push_back(
+          {cordon.begin,
+           fmt::format("{}roll {}\nits hook may still run, and etcd has forgotten that roll",
+                       keys::kBy, memo.hook())});
+    }
   }
   return store.transact(meeting).status();
 }
@@ -225,6 +225,18 @@ std::vector<KeyRange> stamp_keys() {
           KeyRange::only(keys::run()), KeyRange::only(keys::heard_edition())};
 }
 
+Stamp stamp_of(const Snapshot& snapshot) {
+  const Generation generation = generation_in(snapshot);
+  const records::Run run = run_in(snapshot);
+  Stamp stamp;
+  stamp.set_generation(generation.id());
+  stamp.set_began_unix_ms(generation.began_unix_ms());
+  stamp.set_run(run.id());
+  stamp.set_revision(raw(snapshot.revision));
+  if (!run.secrets().empty()) stamp.set_seal(seal_of(stamp, run.secrets(0)));
+  return stamp;
+}
+
 bool must_rejoin(const calls::Request& request, const Snapshot& snapshot) {
   const uint64_t generation = generation_in(snapshot).id();
   if (generation == 0 || !request.has_stamp()) return false;
@@ -246,6 +258,14 @@ Status stamp_answer(Store& store, const std::string& host, const calls::Request&
   names.erase(host);
   answer.mutable_neighbours()->set_roster(roster);
   answer.mutable_neighbours()->mutable_names()->Add(names.begin(), names.end());
+  std::vector<KeyRange> ranges;
+  ranges.reserve(names.size());
+  for (const std::string& name : names) ranges.push_back(KeyRange::only(keys::host_record(name)));
+  ASSIGN_OR_RETURN(const Snapshot hosts, store.glance(ranges));
+  for (const auto& [key, entry] : hosts.entries) {
+    if (const auto record = decode<records::Host>(hosts, key); record.ok())
+      *answer.mutable_neighbours()->add_peers() = peer_of(*record);
+  }
   return ok();
 }
 

@@ -24,8 +24,9 @@ struct MemberStart {
 // too unless the store has one for that `data_id`.
 Status open_generation(Store& store, const MemberStart& start);
 
-// What the next two need in their snapshot.
+// What the next three need in their snapshot.
 std::vector<KeyRange> stamp_keys();
+records::Stamp stamp_of(const Snapshot& snapshot);
 bool must_rejoin(const calls::Request& request, const Snapshot& snapshot);
 // A host that asks also gets its *neighbours* to remember: the few whose names come next. So the
 // hosts of a fleet lead to each other, in a ring. There are so many among those that have rejoined,

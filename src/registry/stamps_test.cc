@@ -194,7 +194,7 @@ TEST_F(Stamps, AHookMayRunWhereAHostSaysSoOrHasLostItsMemo) {
 // Defects of journal/open.md. Each test fails only at the check that shows its defect.
 using KnownDefect = Stamps;
 
-TEST_F(KnownDefect, MembersWithOldDisksAwaitTheHostsBeforeAnyHasCalled) {
+TEST_F(KnownDefect, MembersWithOldDisksAwaitAHostThatMissedTheRollCall) {
   const Snapshot saved = save();
   must(a_.add_vms(group_on({"a"}, 1)));
   call(a_);

@@ -62,34 +62,25 @@ Result<Transaction> plan_addition(Store& store, const Snapshot& snapshot,
   return addition;
 }
 
-// What a removal leaves behind.
-struct Leaving {
-  // A record that its host has not confirmed since etcd lost data may be of a VM that has moved on,
-  // to a host that has yet to speak. That host gets no tombstone, so its copy is overruled.
-  static Result<Leaving> of_deletion(Store& store, std::span<const records::Vm> vms) {
-    Leaving leaving{.tombstones = true};
-    std::vector ranges = {KeyRange::only(keys::generation())};
-    for (const records::Vm& vm : vms)
-      ranges.push_back(KeyRange::only(keys::finding(vm.name(), vm.host())));
-    ASSIGN_OR_RETURN(const Snapshot now, store.read(ranges));
-    const records::Generation generation = generation_in(now);
-    leaving.generation = GenerationId{generation.id()};
-    std::map<std::string, Hearing> hearings;
-    for (const records::Vm& vm : vms) {
-      if (leaving.generation == GenerationId::kNone) break;
-      if (!hearings.contains(vm.host())) {
-        ASSIGN_OR_RETURN(hearings[vm.host()], hearing_of(store, vm.host()));
-      }
-      if (!hearings.at(vm.host()).spoken || now.has(keys::finding(vm.name(), vm.host())))
-        leaving.overruled.insert(vm.uid());
-    }
-    return leaving;
-  }
+// What a removal leaves behind, by name.
+using Leaving = std::map<std::string, std::vector<Write>>;
 
-  bool tombstones = false;
-  GenerationId generation = GenerationId::kNone;
-  std::set<uint64_t> overruled;  // By uid.
-};
+Result<Leaving> left_by_deletion(Store& store, std::span<const records::Vm> vms) {
+  std::vector<KeyRange> ranges;
+  for (const records::Vm& vm : vms)
+    ranges.push_back(KeyRange::only(keys::finding(vm.name(), vm.host())));
+  ASSIGN_OR_RETURN(const Snapshot findings, store.read(ranges));
+  Leaving leaving;
+  std::map<std::string, Hearing> hearings;
+  for (const records::Vm& vm : vms) {
+    if (!hearings.contains(vm.host())) {
+      ASSIGN_OR_RETURN(hearings[vm.host()], hearing_of(store, vm.host()));
+    }
+    leaving[vm.name()] = marks_of_deletion(vm, hearings.at(vm.host()),
+                                           findings.has(keys::finding(vm.name(), vm.host())));
+  }
+  return leaving;
+}
 
 // It is void if any of the keys that must stay `unwritten` has been written since the read.
 Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm> vms,
@@ -98,15 +89,11 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     hosts.insert(vm.host());
-    const std::string key = keys::vm(vm.name());
     const auto current = ownership.vms().find(vm.name());
     if (current != ownership.vms().end() && same_place(current->second, vm)) {
-      parts.push_back(
-          {.conditions = {Condition::equals(key, current->second.SerializeAsString())},
-           .writes = {Write::erase(key), Write::erase(keys::vm_on(vm.host(), vm.name()))}});
-      if (leaving.tombstones) parts.back().writes.push_back(tombstone_of(vm));
-      if (leaving.overruled.contains(vm.uid()))
-        parts.back().writes.push_back(overruling_of(vm, leaving.generation));
+      Transaction& part = parts.emplace_back(plan_erasure(current->second));
+      if (leaving.contains(vm.name()))
+        std::ranges::copy(leaving.at(vm.name()), std::back_inserter(part.writes));
     }
   }
   for (const std::string& host : hosts) parts.push_back({.writes = {{keys::removals(host), ""}}});
@@ -134,8 +121,7 @@ bool has_moved(const Ownership& ownership, const records::Vm& vm) {
 
 Status remove_in_groups(Store& store, std::span<const records::Vm> vms, bool deleted) {
   for (const auto group : batches_of(vms, kMaxGroup)) {
-    ASSIGN_OR_RETURN(const Leaving leaving,
-                     deleted ? Leaving::of_deletion(store, group) : Leaving());
+    ASSIGN_OR_RETURN(const Leaving leaving, deleted ? left_by_deletion(store, group) : Leaving());
     RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
       ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(store, own_keys(group)));
       RETURN_IF_ERROR(ownership.settle(store, group));
@@ -188,7 +174,7 @@ Result<bool> Registry::tombstone_unless_moving(std::span<const records::Vm> vms,
   for (const std::string& host : hosts) claims.push_back(KeyRange::under(keys::claim(host)));
   const std::vector<Condition> provisos =
       none_written_since(std::move(claims), since, kMaxConditions / 2);
-  ASSIGN_OR_RETURN(const Leaving leaving, Leaving::of_deletion(*store_, vms));
+  ASSIGN_OR_RETURN(const Leaving leaving, left_by_deletion(*store_, vms));
   bool allowed = true;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(vms)));

@@ -199,11 +199,11 @@ def test_nor_past_one_that_only_a_host_which_was_given_up_knew(cluster, hosts, v
     revival = ("vm", "revive", vm, "--host", "a")
     assert_waits(cluster, "b", *revival)
     cluster.cli("etcd", "recovery", "--give-up", "b")
-    assert "was given up" in cluster.cli.error(*revival, expect=FAILED)
+    assert "etcd has forgotten why" in cluster.cli.error(*revival, expect=FAILED)
     assert a.show()["vms_set_aside"] == [vm]
 
 
-def test_it_takes_force_only_until_every_host_has_spoken(cluster, herd):
+def test_it_takes_force_even_once_every_host_has_spoken(cluster, herd):
     a, b = cluster.hosts["a"], cluster.hosts["b"]
     home = GuestClient(cluster.vms()[herd[0]]["address"])
     assert home("SET", 0, "before")
@@ -215,7 +215,8 @@ def test_it_takes_force_only_until_every_host_has_spoken(cluster, herd):
     cluster.cli("vm", "revive", herd[0], "--host", "a", "--force")
     b.start()
     cluster.await_recovery()
-    cluster.each(lambda vm: cluster.cli("vm", "revive", vm, "--host", "a"), herd[1:])
+    assert "--force" in cluster.cli.error("vm", "revive", herd[1], "--host", "a", expect=FAILED)
+    cluster.each(lambda vm: cluster.cli("vm", "revive", vm, "--host", "a", "--force"), herd[1:])
     assert home("GETRANGE", 0, 0, 5) == b"before"
     assert cluster.cli("drain", "a", "--to", "b")["state"] == "committed"
     cluster.assert_no_leaks()

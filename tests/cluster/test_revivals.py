@@ -4,8 +4,9 @@ import mmap
 
 import pytest
 import test_second_copies
-from harness import FAILED, apply_herd, wait_until
+from harness import ABORTED, FAILED, apply_herd, wait_until
 from harness.clients import BROKEN, GuestClient
+from harness.gate import Gate
 from harness.intruder import put
 from test_amnesia import create, restore, start_agents
 from test_forged_endings import restart, uid_of, value_of
@@ -136,6 +137,46 @@ def test_nobody_is_told_to_discard_a_copy_that_has_writes_of_its_own(cluster, ho
     wait_for_quarantine(b, vm)
     refusal = cluster.cli.error("vm", "revive", vm, "--host", "b", expect=FAILED)
     assert "may lack" in refusal and "discard" not in refusal
+
+
+def test_what_a_cancelled_drain_has_left_unsettled_keeps_no_copy_from_running(cluster):
+    points = ("env", "CARAVAN_FAULT_POINTS=.")
+    with Gate(cluster) as gate:
+        cluster.add_host("a")
+        b = cluster.add_host("b", prefix=points)
+        cut_off = cluster.add_host("c", prefix=points, flags=("--etcd", gate.url))
+        (vm,) = apply_herd(cluster, count=1)
+        has_leave = cut_off.stop_at("proposing")
+        id = cluster.begin("drain", "a", "--to", "c")
+        has_leave()
+        gate.close_at(rb"(?s).")
+        restart(cluster.hosts["a"])  # It aborts, and has no link on which to say so.
+        assert cluster.outcome(id)["state"] == "aborted"
+        cut_off.thaw()
+        wait_until(lambda: cluster.placement() == {("a", "running")}, "the VM to be home")
+        assert GuestClient(cluster.vms()[vm]["address"])("SET", 0, "kept")
+        give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+        b.kill()
+        assert cut_off.copies() == 1
+        cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+        assert GuestClient(cluster.vms()[vm]["address"])("GETRANGE", 0, 0, 3) == b"kept"
+
+
+@pytest.mark.parametrize("returns", [False, True], ids=["b-is-gone", "b-returns"])
+def test_a_cancelled_move_whose_only_vm_is_revived_does_not_end_well(cluster, hosts, vm, returns):
+    _, b = hosts
+    id = drain_until(cluster, "confirmed")
+    with cluster.cli.daemon(cluster.directory / "watch", "migration", "watch", id) as watch:
+        give_up_on_b(cluster, id)
+        cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+        if returns:
+            b.thaw()
+            wait_for_quarantine(b, vm)
+        wait_until(lambda: not watch.running(), "the watch to end")
+        assert watch.exit_code() != 0
+    wait_until(lambda: value_of(cluster, f"migrations/{id}/final"), "the record to close")
+    end = cluster.cli("migration", "watch", id, expect=(FAILED, ABORTED))
+    assert end["resolved_vms"] == [vm]
 
 
 def test_a_revival_keeps_vms_apart(cluster, hosts, vm):

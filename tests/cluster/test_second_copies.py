@@ -241,6 +241,15 @@ def test_a_source_that_finds_its_vm_given_away_stops_it_and_can_revive_it(cluste
     wait_until(lambda: cluster.vms()[vm]["steps"] > after["steps"], "the VM to run")
 
 
+def test_a_copy_is_stopped_though_nothing_on_its_host_shows_that_it_was_lent(cluster, hosts, vm):
+    """An agent from before the first release left no trace of a drain that it aborted."""
+    a, _ = hosts
+    record = test_forged_endings.value_of(cluster, f"vms/{vm}")[:-1]
+    put(cluster, f"/caravan/vms/{vm}", record + b"\x12\x01b\x20\x09")  # As a revival on `b` does.
+    erase_under(cluster, f"vms-on/a/{vm}")
+    wait_for_quarantine(a, vm)
+
+
 def test_an_agent_says_so_when_etcd_goes_back(cluster, tmp_path):
     a = cluster.add_host("a")
     backup = back_up(cluster, tmp_path / "backup")

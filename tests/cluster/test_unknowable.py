@@ -19,7 +19,7 @@ def test_a_copy_is_not_revived_past_a_host_that_only_a_wiped_one_knew(cluster):
     a.start()
     cluster.await_recovery()
     revival = ("vm", "revive", vm, "--host", "a")
-    assert "host b is new or was wiped" in cluster.cli.error(*revival, expect=FAILED)
+    assert "etcd has forgotten why" in cluster.cli.error(*revival, expect=FAILED)
     c.start()
     cluster.await_recovery()
     assert "host c has VM" in cluster.cli.error(*revival, expect=FAILED)

@@ -46,7 +46,9 @@ Agent::Agent(const AgentOptions& options, Host host, Folder& disk, const TlsCont
       templates_(host_, disk),
       loop_(host_, std::make_unique<Alarm>(due)),
       exchange_(host_, templates_, tls),
-      data_port_(migrations_, exchange_, tls) {}
+      data_port_(tls) {
+  data_port_.open(migrations_, exchange_);
+}
 
 void Agent::catch_up() {
   HostRegistry& registry = host_.registry;

@@ -361,6 +361,9 @@ Status run_agent(const AgentOptions& options) {
   }
   std::thread([&] { processes.serve(hypervisor); }).detach();
   resume_guests_without_leave(platform, lock, hypervisor);
+  Rivals rivals(peer_of(record), lock, hypervisor, registry, tls);
+  ports.open_for(rivals);
+  std::thread([&] { rivals.keep_watch(); }).detach();
 
   // The residents are served from here on. All else waits for etcd.
   if (!self.ok())

@@ -10,6 +10,12 @@
 
 namespace caravan {
 
+void DataPort::open(Migrations& migrations, TemplateExchange& exchange) {
+  migrations_ = &migrations;
+  exchange_ = &exchange;
+  starting_.close();
+}
+
 void DataPort::serve(const Fd& listener) {
   while (true) {
     wait_for(listener.get(), POLLIN, 1h);
@@ -30,6 +36,10 @@ void DataPort::accept_one(const Fd& listener) {
 Status DataPort::admit_caller(Fd socket) {
   std::shared_ptr<Gathering> gathering;
   const auto admit = [&](const wire::Hello& hello) -> Status {
+    if (hello.stream() == wire::Hello::COMPARISON) return ok();
+    // The connection has been cut by then, so the caller tries again and takes it for no refusal.
+    if (starting_.wait(kSilenceLimit + 1s))
+      return error(Code::kUnavailable, "the agent is starting");
     if (hello.stream() == wire::Hello::TEMPLATE) return ok();
     ASSIGN_OR_RETURN(gathering, gathering_for(hello));
     return ok();
@@ -39,11 +49,13 @@ Status DataPort::admit_caller(Fd socket) {
     MutexLock lock(mutex_);
     caller.stream->draw_on(allowance_of(caller.hello.source()));
     lock.unlock();
-    return exchange_.serve(std::move(caller));
+    if (caller.hello.stream() == wire::Hello::COMPARISON)
+      return rivals_ != nullptr ? rivals_->answer(caller) : ok();
+    return exchange_->serve(std::move(caller));
   }
   if (!gathering->received.exchange(true)) {
     const MutexLock lock(receiving_);
-    migrations_.receive(caller.hello, std::shared_ptr<Link>(gathering, &gathering->link));
+    migrations_->receive(caller.hello, std::shared_ptr<Link>(gathering, &gathering->link));
   }
   return caller.join(gathering->link);
 }

@@ -6,6 +6,7 @@
 #include <semaphore>
 #include <string>
 
+#include "agent/daemon/rivals.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/host/migrations.h"
 #include "base/mutex.h"
@@ -15,11 +16,14 @@
 namespace caravan {
 
 // Answers the sources that connect to this host, and gathers each one's streams into a link.
-// Hosts that fetch a template come here too.
+// Hosts that fetch a template or compare their VMs come here too.
 class DataPort {
  public:
-  DataPort(Migrations& migrations, TemplateExchange& exchange, TlsContext tls)
-      : migrations_(migrations), exchange_(exchange), tls_(std::move(tls)) {}
+  explicit DataPort(TlsContext tls, Rivals* rivals = nullptr)
+      : tls_(std::move(tls)), rivals_(rivals) {}
+
+  // Until then it answers only comparisons, and leaves other callers to wait.
+  void open(Migrations& migrations, TemplateExchange& exchange);
 
   [[noreturn]] void serve(const Fd& listener);
   void accept_one(const Fd& listener);  // Of a caller that waits. It is greeted in the background.
@@ -39,9 +43,11 @@ class DataPort {
   Result<std::shared_ptr<Gathering>> gathering_for(const wire::Hello& hello);
   std::shared_ptr<Allowance> allowance_of(const std::string& source) REQUIRES(mutex_);
 
-  Migrations& migrations_;
-  TemplateExchange& exchange_;
   const TlsContext tls_;
+  Rivals* const rivals_;
+  Migrations* migrations_ = nullptr;
+  TemplateExchange* exchange_ = nullptr;
+  Notifier starting_;
   // Strangers can hold up only this many threads, each for a few seconds.
   std::counting_semaphore<> greeters_{256};
   Mutex receiving_;  // Two links of one migration must not both begin it.

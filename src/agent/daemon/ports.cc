@@ -47,11 +47,15 @@ Status Ports::listen_for_http(Endpoint address) {
   return ok();
 }
 
+void Ports::open_for(Rivals& rivals) {
+  data_port_ = std::make_unique<DataPort>(tls_, &rivals);
+  std::thread([this] { data_port_->serve(data_listener_); }).detach();
+}
+
 void Ports::open(Host& host, Templates& templates, Migrations& migrations,
                  Cached<api::Census>& census) {
   TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
-  data_port_.emplace(migrations, exchange, tls_);
-  std::thread([this] { data_port_->serve(data_listener_); }).detach();
+  data_port_->open(migrations, exchange);
   monitor_.open(host, migrations, census);
   service_.open(host, templates, exchange, migrations, census);
 }

@@ -32,6 +32,7 @@ class Ports {
 
   Status listen();
   // From here on, it and these must last as long as the process.
+  void open_for(Rivals& rivals);  // This comes first.
   void open(Host& host, Templates& templates, Migrations& migrations, Cached<api::Census>& census);
 
   Endpoint api_address() const { return api_->address(); }
@@ -49,7 +50,7 @@ class Ports {
   Service service_;
   std::unique_ptr<ApiServer> api_;
   Fd data_listener_;
-  std::optional<DataPort> data_port_;
+  std::unique_ptr<DataPort> data_port_;
   Monitor monitor_;
   std::unique_ptr<HttpServer> http_;
 };

@@ -34,7 +34,6 @@ Copy copy_of(const Host& host, const Vm& vm) REQUIRES(host_lock) {
   *copy.mutable_vm() = host.record_of(vm);
   copy.set_state(state_of(vm));
   copy.set_migration(vm.metadata().migration.str());
-  copy.set_never_moved(vm.metadata().route == 0 && vm.metadata().epoch == Epoch{1});
   return copy;
 }
 
@@ -50,35 +49,46 @@ calls::Inventory take_inventory(const Host& host) REQUIRES(host_lock) {
 // A verdict is on the copy as it was. One that is busy by now is left for the next. Says whether
 // the copy has changed.
 bool carry_out(Host& host, const Verdict& verdict) REQUIRES(host_lock) {
-  const std::shared_ptr<Vm> vm = host.hypervisor.find(verdict.vm().name());
-  if (!vm || raw(vm->metadata().id) != verdict.vm().uid() ||
-      raw(vm->metadata().epoch) != verdict.vm().epoch())
-    return false;
+  const std::shared_ptr<Vm> vm = find_copy(host.hypervisor, verdict.vm());
+  if (!vm) return false;
   if (verdict.action() == Verdict::END && (vm->idle() || is_quarantined(*vm))) {
     spdlog::warn("VM {} is ended, because {}", vm->name(), verdict.reason());
     host.ended.insert(verdict.vm().uid());
     host.hypervisor.destroy(*vm);
     return true;
   }
-  if (verdict.action() == Verdict::STOP && vm->idle() && vm->whole() &&
-      vm->is<copy_state::Resident>()) {
-    vm->quarantine();
-    spdlog::warn(
-        "VM {0} is stopped and put in quarantine, because {1}; see `caravan vm show {0}`, and then "
-        "`caravan vm discard` or `caravan vm revive`",
-        vm->name(), verdict.reason());
-    return true;
-  }
-  if (verdict.action() == Verdict::STOP && is_setting_out(*vm)) {
-    vm->observer->give_up(
-        fmt::format("VM {} must not move, because {}", vm->name(), verdict.reason()));
-  } else if (verdict.action() == Verdict::CALL_OFF && vm->observer != nullptr) {
+  if (verdict.action() == Verdict::STOP) return stop_copy(*vm, verdict.reason());
+  if (verdict.action() == Verdict::CALL_OFF && vm->observer != nullptr)
     vm->observer->give_up(verdict.reason());
-  }
   return false;
 }
 
 }  // namespace
+
+bool runs_as_own(const Vm& vm) {
+  return vm.whole() && (state_of(vm) == Copy::RESIDENT || state_of(vm) == Copy::LEAVING);
+}
+
+std::shared_ptr<Vm> find_copy(const Hypervisor& hypervisor, const records::Vm& copy) {
+  std::shared_ptr<Vm> vm = hypervisor.find(copy.name());
+  if (!vm || raw(vm->metadata().id) != copy.uid() || raw(vm->metadata().epoch) != copy.epoch())
+    return nullptr;
+  return vm;
+}
+
+bool stop_copy(Vm& vm, const std::string& because) {
+  if (is_setting_out(vm)) {
+    vm.observer->give_up(fmt::format("VM {} must not move, because {}", vm.name(), because));
+    return false;
+  }
+  if (!vm.idle() || !vm.whole() || !vm.is<copy_state::Resident>()) return false;
+  vm.quarantine();
+  spdlog::warn(
+      "VM {0} is stopped and put in quarantine, because {1}; see `caravan vm show {0}`, and then "
+      "`caravan vm discard` or `caravan vm revive`",
+      vm.name(), because);
+  return true;
+}
 
 Reconciler::Reconciler(Host& host, SyncLoop& loop, LossListener on_loss)
     : host_(host), loop_(loop), on_loss_(std::move(on_loss)) {

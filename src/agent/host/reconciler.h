@@ -45,6 +45,14 @@ class Reconciler {
   std::set<std::string> unrecorded_ GUARDED_BY(host_lock);
 };
 
+// Whether it is a resident, or in a migration that cannot have committed it.
+bool runs_as_own(const Vm& vm) REQUIRES(host_lock);
+// Null unless it still has that uid and epoch.
+std::shared_ptr<Vm> find_copy(const Hypervisor& hypervisor, const records::Vm& copy)
+    REQUIRES(host_lock);
+// Puts such a copy in quarantine, and says so. If it is in a migration, this only calls that off.
+bool stop_copy(Vm& vm, const std::string& because) REQUIRES(host_lock);
+
 // For an agent that has lost its host's name, and so gets no verdicts.
 Status end_deleted(Host& host);
 

@@ -38,8 +38,8 @@ class SyncLoop {
   const std::unique_ptr<Platform::Wakeup> wakeup_;
   std::vector<Part> parts_;
   uint64_t sequence_ = 0;
-  // A member that is back waits kLongestSilence for its hosts, so no pause may come near that.
-  Backoff pauses_{100ms, 2s};
+  // A member that is back waits RollCall::kLength for its hosts, so no pause may come near that.
+  Backoff pauses_{100ms, 1s};
   calls::Notices notices_;  // The registry sends them only when they change.
 };
 

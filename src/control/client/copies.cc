@@ -13,20 +13,28 @@ using Copy = api::VmList::Copy;
 // Within an epoch, the VM itself has run on since any copy was made from it.
 std::pair<uint64_t, bool> progress_of(const Copy& copy) { return {copy.epoch(), !copy.arrived()}; }
 
-// The two ends of a commit have the same writes.
-bool are_twins(const Copy& one, const Copy& other) {
-  return one.epoch() == other.epoch() && one.arrived() != other.arrived() &&
-         one.migration() == other.migration();
-}
-
 // Whether the VM that runs as `other` has all that `copy` holds. Not so if the copy ran beside it,
-// or if it has been revived since, perhaps from an earlier copy.
+// or if it has been revived since, perhaps from an earlier copy. One that has only arrived may yet
+// be freed, and so may the copy's twin.
 bool has_followed(const Copy& other, const Copy& copy) {
-  return !copy.migration().empty() && other.epoch() >= copy.epoch() &&
+  return !copy.migration().empty() && other.alive() && !other.arrived() &&
+         !are_twins(other, copy) && progress_of(other) > progress_of(copy) &&
          other.epoch() - copy.epoch() < kRevivalLeap;
 }
 
+// Whether `other` has arrived in a migration that its host takes for undecided, although the VM has
+// been in a later one.
+bool is_left_over(const Copy& other, const Copy& copy) {
+  return other.arrived() && !copy.migration().empty() && !are_twins(other, copy) &&
+         progress_of(other) < progress_of(copy);
+}
+
 }  // namespace
+
+bool are_twins(const Copy& one, const Copy& other) {
+  return one.uid() == other.uid() && one.epoch() == other.epoch() &&
+         one.arrived() != other.arrived() && one.migration() == other.migration();
+}
 
 // An agent says UNKNOWN only of a copy that it has quarantined, or is still creating.
 Status check_quarantined(const api::VmList& chosen, const std::string& vm,
@@ -51,6 +59,7 @@ Status check_revivable_beside(const api::VmList& other, const api::VmList& chose
                    "revived only once that VM has been deleted",
                    name, there, here);
     }
+    if (known && is_left_over(other.copy(), chosen.copy())) return ok();
     if (!known || !has_followed(other.copy(), chosen.copy())) {
       return error(Code::kFailedPrecondition,
                    "host {0} has VM {1}, which may lack what the copy on {2} holds; see `caravan "

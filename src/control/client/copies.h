@@ -9,6 +9,9 @@
 
 namespace caravan {
 
+// The two ends of one commit, which have the same writes.
+bool are_twins(const api::VmList::Copy& one, const api::VmList::Copy& other);
+
 // `chosen` is the answer of `host` about `vm`. This cannot be left to the agent, which may have put
 // the copy in quarantine by the time that it is told to revive it.
 Status check_quarantined(const api::VmList& chosen, const std::string& vm, const std::string& host);

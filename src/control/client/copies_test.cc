@@ -76,5 +76,18 @@ TEST(Copies, OnlyOneThatTheRunningVmHasSupersededIsToBeDiscarded) {
   EXPECT_THAT(revive({}, {.uid = 8, .state = api::Vm::RUNNING}), IsRefused("another VM"));
 }
 
+TEST(Copies, WhatAnEarlierMigrationHasLeftUnsettledIsNotInTheWay) {
+  must(revive({.migration = "m2"}, {.arrived = true, .state = api::Vm::MIGRATING}));
+}
+
+TEST(Copies, NoneIsToBeDiscardedForOneThatMayYetBeFreed) {
+  const Held unsettled{.arrived = true, .state = api::Vm::MIGRATING};
+  EXPECT_THAT(revive({}, unsettled, /*force=*/true), IsRefused("may lack"));
+  EXPECT_THAT(revive({.arrived = true, .migration = "m2"}, unsettled), IsRefused("may lack"));
+  EXPECT_THAT(revive({.arrived = true}, {.state = api::Vm::MIGRATING}), IsRefused("may lack"));
+  EXPECT_THAT(revive({}, {.epoch = 2, .alive = false, .state = api::Vm::MIGRATING}),
+              IsRefused("may lack"));
+}
+
 }  // namespace
 }  // namespace caravan

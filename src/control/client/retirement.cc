@@ -11,8 +11,9 @@
 #include "control/client/templates.h"
 #include "registry/access.h"
 #include "registry/generation.h"
+#include "registry/guarded_store.h"
+#include "registry/host_removal.h"
 #include "registry/keys.h"
-#include "registry/ownership.h"
 
 namespace caravan {
 namespace {
@@ -21,13 +22,20 @@ namespace {
 // They begin only once its keeper has been missed, if that member has restarted or been restored.
 Result<bool> agent_runs(const Client& client, const std::string& name) {
   constexpr Duration kPatience = 3 * kLongestSilence;
-  const Result<api::Host> shown = show_host(client, name);
-  if (!absl::IsDataLoss(shown.status())) RETURN_IF_ERROR(shown.status());
-  if (shown.ok() && shown->pid() != 0) return true;
-  for (const Instant end = Clock::now() + kPatience;; std::this_thread::sleep_for(200ms)) {
+  const auto answers = [&]() -> Result<bool> {
+    const Result<api::Host> shown = show_host(client, name);
+    if (!absl::IsDataLoss(shown.status())) RETURN_IF_ERROR(shown.status());
+    return shown.ok() && shown->pid() != 0;
+  };
+  if (Result<bool> at_once = answers(); !at_once.ok() || *at_once) return at_once;
+  const Instant end = Clock::now() + kPatience;
+  for (bool waited = false; Clock::now() < end; waited = true) {
     ASSIGN_OR_RETURN(const bool alive, client.registry().is_alive(name));
-    if (!alive || Clock::now() > end) return alive;
+    // It may have come back meanwhile, and then lost only the registry.
+    if (!alive) return waited ? answers() : false;
+    std::this_thread::sleep_for(200ms);
   }
+  return true;
 }
 
 // What is left of a host in the registry.
@@ -104,6 +112,21 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
   return ok();
 }
 
+// Those that are stopped, or have no record. The registry has a finding of a copy from the moment
+// that it orders it stopped, and the host's figures may come later or never.
+Result<std::set<std::string>> copies_on(const Client& client, const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot said,
+                   client.store().read({KeyRange::under(keys::finding_on(host)),
+                                        KeyRange::only(keys::figures(host))}));
+  const auto figures = decode<api::Host>(said, keys::figures(host)).value_or(api::Host());
+  std::set<std::string> names(figures.vms_set_aside().begin(), figures.vms_set_aside().end());
+  for (const std::string& name : names_under(said, keys::finding_on(host))) {
+    const auto finding = decode<records::Finding>(said, keys::finding_on(host, name));
+    if (!finding.ok() || finding->has_copy()) names.insert(name);
+  }
+  return names;
+}
+
 Result<Estate> estate_of(const Client& client, const std::string& name) {
   Registry& registry = client.registry();
   Estate estate;
@@ -114,8 +137,8 @@ Result<Estate> estate_of(const Client& client, const std::string& name) {
   ASSIGN_OR_RETURN(estate.vms, registry.vms_on(name));
   std::vector<std::string>& vms = estate.losses.vms;
   for (const records::Vm& vm : estate.vms) vms.push_back(vm.name());
-  const HostEntry host = registry.host(name).value_or(HostEntry());
-  for (const std::string& vm : host.figures.vms_set_aside()) {
+  ASSIGN_OR_RETURN(const std::set<std::string> copies, copies_on(client, name));
+  for (const std::string& vm : copies) {
     if (std::ranges::count(vms, vm) == 0) vms.push_back(vm);
   }
 
@@ -169,25 +192,11 @@ Status close(Registry& registry, const std::string& id, const std::string& delet
   return registry.close_migration(status, /*overwrite=*/false);
 }
 
-// A deletion would end the heir's copy too. The record goes where a commit, or a return after one,
-// would have put it, and the heir's next agent settles the rest.
-Status bequeath(const Client& client, const records::Vm& vm, const std::string& heir) {
-  Store& store = client.store();
-  ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read_host(store, vm.host()));
-  RETURN_IF_ERROR(ownership.settle(store, {&vm, 1}));
-  records::Vm inherited = vm;
-  inherited.set_host(heir);
-  inherited.set_epoch(vm.epoch() + 1);
-  Transaction bequest = plan_replacement(vm, inherited);
-  bequest.writes.push_back(
-      {keys::bequest(vm.host(), std::to_string(vm.uid())), std::to_string(vm.epoch())});
-  return try_write(store, bequest).status();
-}
-
 }  // namespace
 
 Result<Losses> delete_host(const Client& client, const std::string& name, bool force) {
-  Registry& registry = client.registry();
+  ASSIGN_OR_RETURN(const Snapshot before,
+                   client.store().read({KeyRange::only(keys::generation())}));
   ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(client.store(), name));
   const Result<bool> running = agent_runs(client, name);
   // A host that joined after the snapshot has no record.
@@ -199,35 +208,34 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
         "the agent of host {} is running: drain the host, stop its agent, and then delete it",
         name);
   }
-  const auto appraise = [&]() -> Result<Estate> {
-    ASSIGN_OR_RETURN(Estate estate, estate_of(client, name));
-    RETURN_IF_ERROR(check_all_is_known(client.store(), name, force, estate.losses));
-    if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses));
-    return estate;
-  };
-  // The first look keeps a refusal from changing anything. After the second, the host's agent
-  // can add nothing.
-  RETURN_IF_ERROR(appraise().status());
-  ASSIGN_OR_RETURN(const Incarnation seized, registry.seize_host(name));
-  ASSIGN_OR_RETURN(Estate estate, appraise());
+  ASSIGN_OR_RETURN(Estate estate, estate_of(client, name));
+  RETURN_IF_ERROR(check_all_is_known(client.store(), name, force, estate.losses));
+  if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses));
 
+  HostRemoval removal{name, client.operator_name(), before.revision, generation_in(before).id(),
+                      estate.vms};
   // A copy in quarantine goes with the host, but its VM is not lost if the heir has the record.
-  for (const records::Vm& vm : estate.vms) estate.entrusted.erase(vm.name());
-  for (const std::string& vm : estate.entrusted) std::erase(estate.losses.vms, vm);
-  for (const records::Vm& vm : std::exchange(estate.vms, {})) {
-    if (const auto heir = estate.heirs.find({vm.uid(), vm.epoch()}); heir != estate.heirs.end()) {
-      RETURN_IF_ERROR(bequeath(client, vm, heir->second));
-      std::erase(estate.losses.vms, vm.name());
+  for (const records::Vm& vm : estate.vms) {
+    const auto heir = estate.heirs.find({vm.uid(), vm.epoch()});
+    if (heir != estate.heirs.end()) {
+      removal.heirs[vm.name()] = heir->second;
     } else {
-      estate.vms.push_back(vm);
+      estate.entrusted.erase(vm.name());
     }
   }
-  RETURN_IF_ERROR(registry.tombstone_vms(estate.vms));
-  erase_labels(client.store(), estate.vms).IgnoreError();  // They bind no later VM.
-  for (const std::string& id : estate.to_close) RETURN_IF_ERROR(close(registry, id, name));
-  RETURN_IF_ERROR(drop_templates_of(client, seized, force));
-  RETURN_IF_ERROR(registry.remove_host(seized, client.operator_name()));
-  RETURN_IF_ERROR(note_deleted(client.store(), name));
+  for (const std::string& vm : estate.entrusted) std::erase(estate.losses.vms, vm);
+  ASSIGN_OR_RETURN(const Revision removed_at, remove_host(client.store(), removal));
+
+  // The rest only tidies up. Labels bind no later VM, and nobody waits for a deleted host to close
+  // a migration. If the host is back by now, its agent does that.
+  std::erase_if(estate.vms, [&](const auto& vm) { return removal.heirs.contains(vm.name()); });
+  erase_labels(client.store(), estate.vms).IgnoreError();
+  const auto while_deleted = std::make_shared<GuardedStore>(client.store());
+  while_deleted->guard({KeyRange::only(keys::incarnation(name))}, removed_at);
+  Registry registry(while_deleted);
+  for (const std::string& id : estate.to_close) {
+    if (absl::IsUnavailable(close(registry, id, name))) break;
+  }
   return estate.losses;
 }
 

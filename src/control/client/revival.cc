@@ -35,39 +35,22 @@ Result<NamesByHost> possible_holders(const Client& client, const records::Vm& co
   return holders;
 }
 
-// A host that came to this generation with no memo, although others remember an earlier one.
-Result<std::string> find_wiped_host(Store& store, GenerationId generation) {
-  ASSIGN_OR_RETURN(const Snapshot heard, store.read({KeyRange::under(keys::heard())}));
-  std::string wiped;
-  bool remembered = false;
-  for (const std::string& host : names_under(heard, keys::heard())) {
-    if (heard.has(met_key(host, generation), kWithoutMemo)) wiped = host;
-    remembered |= heard.has(met_key(host, generation), "");
+// Only if the registry knows how the copy came to be stopped does it know where the VM went then.
+// What hosts remember is no proof, since any of them may have an old or empty disk too.
+Status check_history_known(const Client& client, const records::Vm& copy, const std::string& round,
+                           bool has_traces) {
+  if (!round.empty()) {
+    const Result<MigrationEntry> recorded = client.registry().migration(round);
+    if (!absl::IsNotFound(recorded.status())) return recorded.status();
+  } else if (has_traces) {
+    return ok();
   }
-  return remembered ? wiped : "";
-}
-
-// A host that was given up or wiped may have sent the VM on, to a host that only it knew of.
-Status check_nobody_passed_over(const Client& client, const std::string& name,
-                                const std::string& round) {
-  if (round.empty()) return ok();
-  const Result<MigrationEntry> recorded = client.registry().migration(round);
-  if (!absl::IsNotFound(recorded.status())) return recorded.status();
-  ASSIGN_OR_RETURN(const Recovery recovery, read_recovery(client.store()));
-  if (!recovery.given_up.empty()) {
-    return error(
-        Code::kFailedPrecondition,
-        "etcd has forgotten this copy's migration, and host {} was given up before it said "
-        "what became of {}: use --force if no machine can be running it",
-        recovery.given_up.front(), name);
-  }
-  ASSIGN_OR_RETURN(const std::string wiped, find_wiped_host(client.store(), recovery.id()));
-  if (wiped.empty()) return ok();
-  return error(Code::kFailedPrecondition,
-               "etcd has forgotten this copy's migration, and host {} is new or was wiped, so it "
-               "cannot say whether it sent {} to a host that etcd does not know: compare `caravan "
-               "host list` with your machines, and use --force if none can be running it",
-               wiped, name);
+  return error(
+      Code::kFailedPrecondition,
+      "etcd has forgotten why this copy was stopped, so {} may have gone to a host that etcd "
+      "does not know: compare `caravan host list` with your machines, and use --force if "
+      "none can be running it",
+      copy.name());
 }
 
 }  // namespace
@@ -85,7 +68,9 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
   copy.set_name(name);
   copy.set_host(host);
   copy.set_uid(chosen.copy().uid());
-  ASSIGN_OR_RETURN(const Snapshot marks, client.store().read(marks_against({&copy, 1})));
+  std::vector<KeyRange> ranges = marks_against({&copy, 1});
+  ranges.push_back(KeyRange::only(keys::tombstone(host, std::to_string(copy.uid()))));
+  ASSIGN_OR_RETURN(const Snapshot marks, client.store().read(ranges));
 
   api::ReviveVmRequest request;
   request.set_name(name);
@@ -96,6 +81,7 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
     return other.find_copy(name);
   };
   ASSIGN_OR_RETURN(const auto answers, call_each_host(client, others, find_copy));
+  bool went_nowhere = false;
   for (const auto& [other, found] : answers) {
     if (!found.ok()) {
       if (force || absl::IsNotFound(found.status())) continue;  // Then it has been deleted.
@@ -106,10 +92,15 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
           other, name);
     }
     RETURN_IF_ERROR(check_revivable_beside(*found, chosen, force));
+    went_nowhere |= are_twins(found->copy(), chosen.copy());
     if (found->copy().uid() == copy.uid())
       request.set_known_epoch(std::max(request.known_epoch(), found->copy().epoch()));
   }
-  if (!force) RETURN_IF_ERROR(check_nobody_passed_over(client, name, chosen.copy().migration()));
+  if (!force && !went_nowhere) {
+    const bool has_traces = !marks.entries.empty() || (record && record->uid() == copy.uid() &&
+                                                       record->epoch() >= chosen.copy().epoch());
+    RETURN_IF_ERROR(check_history_known(client, copy, chosen.copy().migration(), has_traces));
+  }
   return client.registry().permit_revival(host, name, VmId{copy.uid()},
                                           Epoch{request.recorded_epoch()},
                                           [&] { return agent.revive_vm(request); });

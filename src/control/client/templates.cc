@@ -226,22 +226,6 @@ Result<std::vector<std::string>> last_copies_on(const Client& client, const std:
   return std::vector(last.begin(), last.end());
 }
 
-Status drop_templates_of(const Client& client, const Incarnation& seized, bool force) {
-  Registry& registry = client.registry();
-  const auto vouches = [&](const std::string& host, const records::Template& copy) {
-    return has_sound_copy(client, host, copy.name(), copy.digest());
-  };
-  if (!force) {
-    ASSIGN_OR_RETURN(const auto recorded, recorded_on(client, seized.host));
-    for (const records::Template& copy : recorded)
-      RETURN_IF_ERROR(registry.drop_template_unless_last(seized, copy, vouches));
-  }
-  // Without force, only damaged records are left.
-  ASSIGN_OR_RETURN(const auto names, registry.templates_held_by(seized.host));
-  for (const std::string& name : names) RETURN_IF_ERROR(registry.drop_template(seized, name));
-  return ok();
-}
-
 Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
   if (!order.host.empty()) RETURN_IF_ERROR(client.registry().host(order.host).status());
   ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));

@@ -31,9 +31,6 @@ Result<bool> is_kept(const Client& client, const std::string& name, const std::s
                      const std::string& digest = "");
 // The names under which the registry gives that host some bytes of which no other has a sound copy.
 Result<std::vector<std::string>> last_copies_on(const Client& client, const std::string& host);
-// Forgets the templates of a host that was seized. FAILED_PRECONDITION for a last copy, unless
-// `force`.
-Status drop_templates_of(const Client& client, const Incarnation& seized, bool force);
 
 struct PruneOrder {
   std::string host;  // Empty is any.

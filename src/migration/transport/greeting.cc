@@ -60,7 +60,7 @@ Status vet(const Caller& caller) {
                  hello.version(), kWireVersion);
   }
   RETURN_IF_ERROR(check_name("host", hello.source()));
-  if (hello.stream() != wire::Hello::TEMPLATE)
+  if (hello.stream() != wire::Hello::TEMPLATE && hello.stream() != wire::Hello::COMPARISON)
     RETURN_IF_ERROR(check_name("migration", hello.migration()));
   // The ids of its rounds are longer, and must be names too.
   if (hello.migration().size() > kMaxNameBytes / 2)

@@ -74,9 +74,11 @@ Result<Child> Child::start(std::vector<std::string> command, const std::filesyst
 Child::~Child() {
   if (!ended_) return;
   ::kill(pid_, SIGTERM);
-  if (!wait_for(ended(), POLLIN, kGrace)) ::kill(pid_, SIGKILL);
+  if (!wait_for(ended(), POLLIN, kGrace)) kill();
   wait();
 }
+
+void Child::kill() const { ::kill(pid_, SIGKILL); }
 
 int Child::wait() {
   ended_ = Fd();

@@ -22,6 +22,7 @@ class Child {
   ~Child();  // It asks the program to end, and soon insists.
 
   int ended() const { return ended_.get(); }  // It is readable by then.
+  void kill() const;                          // Before `wait`.
   int wait();                                 // As `wait_for_exit`.
 
  private:

@@ -61,6 +61,12 @@ Result<Response> MemberClient::call(grpc::Status (Member::Stub::*method)(grpc::C
   return response;
 }
 
+Result<Hash> MemberClient::hash(const HashRequest& request) {
+  // A frozen member must not be waited for as long as a large database.
+  RETURN_IF_ERROR(call(&Member::Stub::Describe, Nothing(), kDescribe).status());
+  return call(&Member::Stub::GetHash, request, kHashing);
+}
+
 View MemberClient::describe() {
   const Result<View> answer = call(&Member::Stub::Describe, Nothing(), kDescribe);
   View view = answer.value_or(View());

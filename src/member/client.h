@@ -17,6 +17,7 @@
 namespace caravan::member {
 
 inline constexpr Duration kMaintenance = 10min;  // To compact or defragment a large database.
+inline constexpr Duration kHashing = 20s;
 
 class MemberClient {
  public:
@@ -27,6 +28,7 @@ class MemberClient {
   Status add_seat(const Seat& seat);
   Status remove_seat(const Seat& seat);
   Status defragment();
+  Result<Hash> hash(const HashRequest& request);
 
  private:
   template <typename Request, typename Response>

@@ -106,6 +106,16 @@ Verdict judge(const std::string& name, const Disk& disk, const Sightings& others
         "most members lack the cluster's data, so confirmed writes may be gone; restore a snapshot "
         "on every member with `caravan etcd restore`");
   }
+  const Sightings strangers = those(others, [&](const Sighting& each) {
+    return (each.state != State::kWaiting || each.disk.holds() == Disk::LOG) &&
+           each.disk.cluster_id() != disk.cluster_id();
+  });
+  if (!strangers.empty()) {
+    return wait(
+        "the data of {} is another cluster's, and may be the later one; empty the folder of each "
+        "member whose disk is from before the last restore",
+        names_of(strangers));
+  }
   const Sightings waiting = those(fellows, in(State::kWaiting));
   if (fellows.size() - waiting.size() >= majority)
     return wait("the members that run have yet to agree on a leader");

@@ -6,9 +6,9 @@
 // acknowledged, it can elect a leader which lacks that write too. So it starts only if
 //
 // - most members work without it, and so have every write; or
-// - every other member is accounted for, most of them have this cluster's data, and of those that
-//   wait it has the latest log. The first majority that runs then includes the latest log of all,
-//   which wins the election.
+// - every other member is accounted for, most of them have this cluster's data and none another's,
+//   and of those that wait it has the latest log. The first majority that runs then includes the
+//   latest log of all, which wins the election.
 //
 // A cluster forms, empty or from a snapshot, only while no member has a log. Each then pledges
 // itself to a token that is made of all their nonces, and starts by the same two rules.

@@ -81,6 +81,11 @@ Result<Place> LocalEtcd::place() {
   return place;
 }
 
+Result<Hash> LocalEtcd::hash(const HashRequest& request) {
+  RETURN_IF_ERROR(catch_up());
+  return call<Hash>("Maintenance/HashKV", request, kHashing);
+}
+
 Status LocalEtcd::snapshot(const Sink& sink) {
   if (!catch_up().ok()) return error(Code::kUnavailable, "etcd has no leader");
   grpc::ClientContext context;

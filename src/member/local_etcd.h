@@ -24,6 +24,7 @@ class LocalEtcd {
   // Fills in all that etcd knows.
   Status describe(View& view);
   Result<Place> place();
+  Result<Hash> hash(const HashRequest& request);
   Status snapshot(const Sink& sink);
 
   Result<uint64_t> cluster_id();

@@ -15,6 +15,7 @@
 #include "base/notifier.h"
 #include "base/process.h"
 #include "base/random.h"
+#include "member/agreement.h"
 #include "member/child.h"
 #include "member/client.h"
 #include "member/folder.h"
@@ -36,6 +37,7 @@ constexpr Duration kStartPause = 5ms;
 constexpr Duration kUpkeepPause = 1s;
 // How long a member whose etcd could not go first leaves the others to work without it.
 constexpr Duration kStandAside = 30s;
+constexpr Duration kComparisonPause = 5min;
 constexpr int kFirstSignalCode = 128;
 
 class Process {
@@ -54,12 +56,13 @@ class Process {
  private:
   Status serve();
   Result<Verdict> guard(Disk& disk, Instant deadline);
-  Result<std::string> take_new_seat(const std::string& through);
+  Result<std::string> take_new_seat(const std::string& through, const Disk& disk);
   Result<FirstStart> prepare(const Verdict& verdict, const Disk& disk);
   Result<int> watch_etcd();
   void tend(Notifier& over);
   bool open();
   Status finish_start();
+  Status compare();
   Status open_registry();
 
   View describe();
@@ -74,6 +77,10 @@ class Process {
   LocalEtcd etcd_;
   const std::shared_ptr<EtcdSocket> store_;
   Notes notes_;
+  RegistryServer* server_ = nullptr;
+  bool leads_ = false;  // No majority worked as its etcd started.
+  std::atomic<Agreement> agreement_ = Agreement::kUnchallenged;
+  Instant compared_at_;
 
   Mutex mutex_;
   View::State state_ GUARDED_BY(mutex_) = View::STARTING;
@@ -87,6 +94,7 @@ Status Process::run() {
        .unlock_etcd = [&] { return store_->unlock(folder_.run() / Folder::kKeyName); },
        .open = [&] { return open_registry(); },
        .note_host = [&](const std::string& host) { notes_.note_host(host); }});
+  server_ = &server;
   server.add(make_service(server, etcd_, [&] { return describe(); }));
   RETURN_IF_ERROR(server.listen(options_.listen));
   HttpServer http({});
@@ -107,6 +115,8 @@ Status Process::serve() {
   for (Instant deadline = kNever;;) {
     ASSIGN_OR_RETURN(const Verdict verdict, guard(disk, deadline));
     ASSIGN_OR_RETURN(const FirstStart first, prepare(verdict, disk));
+    agreement_ = Agreement::kUnchallenged;
+    leads_ = verdict.step == Step::kLead;
     enter(View::STARTING, "its etcd has yet to catch up");
     ::unlink(folder_.socket().c_str());
     ASSIGN_OR_RETURN(Child started,
@@ -118,7 +128,8 @@ Status Process::serve() {
     const bool blames_disk = verdict.step == Step::kFollow ||
                              (verdict.step == Step::kLead && disk.holds() == Disk::LOG &&
                               !options_.peers.others.empty());
-    if (!blames_disk || code >= kFirstSignalCode || check_ready().ok())
+    if (agreement_ != Agreement::kOutvoted &&
+        (!blames_disk || code >= kFirstSignalCode || check_ready().ok()))
       return error(Code::kInternal, "etcd ended with code {}; its log, above, says why", code);
     spdlog::warn("etcd cannot start from this folder, which is old or damaged");
     // The cause may lie elsewhere and pass, and the others may need this folder after all.
@@ -139,6 +150,11 @@ Result<Verdict> Process::guard(Disk& disk, Instant deadline) {
         "{} has data but no sound log; restore a snapshot, which `caravan etcd "
         "snapshot --data-dir` can make of it",
         folder_.path().string());
+  }
+  // One that is there already may have been made for another disk.
+  if (folder_.take_voucher()) {
+    spdlog::warn("{}.vouched is removed, since it counts only if it is made while the member waits",
+                 folder_.path().string());
   }
   while (true) {
     if (disk.holds() == Disk::LOG && folder_.take_voucher()) {
@@ -161,7 +177,8 @@ Result<Verdict> Process::guard(Disk& disk, Instant deadline) {
       if (port) port->show(disk);
     } else if (verdict.step != Step::kRejoin) {
       return verdict;
-    } else if (const Result<std::string> members = take_new_seat(verdict.text); members.ok()) {
+    } else if (const Result<std::string> members = take_new_seat(verdict.text, disk);
+               members.ok()) {
       return Verdict{Step::kRejoin, *members};
     } else {
       enter(View::WAITING, "it needs a new seat: " + message_of(members.status()));
@@ -172,7 +189,7 @@ Result<Verdict> Process::guard(Disk& disk, Instant deadline) {
 
 // A seat's votes and acknowledgements went with its disk, so only a new seat is honest. This gives
 // the cluster's members as etcd takes them. After a failure it can be called again.
-Result<std::string> Process::take_new_seat(const std::string& through) {
+Result<std::string> Process::take_new_seat(const std::string& through, const Disk& disk) {
   const Peers& peers = options_.peers;
   RETURN_IF_ERROR(folder_.check_room());
   MemberClient other(through, options_.security);
@@ -190,6 +207,10 @@ Result<std::string> Process::take_new_seat(const std::string& through) {
   }
   ASSIGN_OR_RETURN(const Seat* old, seat_of(peers, cluster));
   if (old != nullptr) {
+    if (disk.holds() != Disk::NOTHING &&
+        std::ranges::count(old->peer_urls(), peers.self.url()) == 0)
+      return invalid(
+          "another machine has replaced this one; to undo that, empty this one's folder");
     // Two machines that had one name would unseat each other for ever.
     for (const std::string& url : old->client_urls()) {
       if (url != options_.registry_url() &&
@@ -225,11 +246,13 @@ Result<FirstStart> Process::prepare(const Verdict& verdict, const Disk& disk) {
 
 // Gives etcd's exit code.
 Result<int> Process::watch_etcd() {
-  Notifier over;
-  const std::jthread tending([&] { tend(over); });
-  const absl::Cleanup stop = [&] { over.close(); };
-  std::array<pollfd, 2> events{{{endings_.get(), POLLIN}, {child_->ended(), POLLIN}}};
-  while (::poll(events.data(), events.size(), -1) <= 0) continue;
+  {
+    Notifier over;
+    const std::jthread tending([&] { tend(over); });
+    const absl::Cleanup stop = [&] { over.close(); };
+    std::array<pollfd, 2> events{{{endings_.get(), POLLIN}, {child_->ended(), POLLIN}}};
+    while (::poll(events.data(), events.size(), -1) <= 0) continue;
+  }
   RETURN_IF_ERROR(pause(0s));
   return child_->wait();
 }
@@ -240,9 +263,14 @@ void Process::tend(Notifier& over) {
   }
   Upkeep upkeep(etcd_, options_.security, [&] { return describe(); });
   Status last;
-  while (over.wait(kUpkeepPause)) {
+  while (true) {
+    // Nobody may call this member. A caller is told of any failure.
+    if (notes_.has_hosts_to_give_back()) server_->open().IgnoreError();
+    if (!over.wait(kUpkeepPause)) return;
     Status outcome = upkeep.step();
     outcome.Update(notes_.tend());
+    if (agreement_ == Agreement::kDisputed || Clock::now() > compared_at_ + kComparisonPause)
+      outcome.Update(compare());
     if (!outcome.ok() && std::exchange(last, outcome) != outcome)
       spdlog::warn("upkeep: {}", message_of(outcome));
   }
@@ -252,6 +280,7 @@ bool Process::open() {
   // A channel that finds no socket backs off for longer than etcd takes to start.
   if (::access(folder_.socket().c_str(), F_OK) != 0 || !etcd_.catch_up().ok()) return false;
   const Status opened = finish_start();
+  if (opened.ok() && leads_) server_->roll_call().begin();
   if (opened.ok())
     enter(View::WORKING, "");
   else
@@ -267,7 +296,20 @@ Status Process::finish_start() {
   ASSIGN_OR_RETURN(const Place place, etcd_.place());
   // While another member replaces itself, the cluster has a seat too few.
   if (place.seats() >= options_.peers.all().size()) RETURN_IF_ERROR(folder_.note_place(place));
-  return folder_.settle();
+  RETURN_IF_ERROR(folder_.settle());
+  return compare();
+}
+
+Status Process::compare() {
+  View own;
+  own.set_name(options_.peers.self.name);
+  own.set_listed(options_.peers.all().size());
+  RETURN_IF_ERROR(etcd_.describe(own));
+  ASSIGN_OR_RETURN(agreement_, compare_data(etcd_, own, options_.security));
+  compared_at_ = Clock::now();
+  if (agreement_ != Agreement::kOutvoted) return ok();
+  if (child_) child_->kill();
+  return error(Code::kDataLoss, "its data is not that of the other members");
 }
 
 Status Process::open_registry() {
@@ -294,6 +336,11 @@ View Process::describe() {
     view.set_state(state_);
     view.set_detail(detail_);
   }
+  // No other member may follow it yet, and answer in its place.
+  if (server_->roll_call().is_on() && !options_.peers.others.empty()) {
+    view.set_state(View::STARTING);
+    view.set_detail("it listens for hosts that know of later data");
+  }
   if (view.state() != View::WORKING) return view;
   if (const Status asked = etcd_.describe(view); !asked.ok()) {
     view.set_state(View::NO_LEADER);
@@ -304,9 +351,10 @@ View Process::describe() {
 
 Status Process::check_ready() {
   const MutexLock lock(mutex_);
-  if (state_ == View::WORKING) return ok();
-  return error(Code::kUnavailable, "the member {} is not ready: {}", options_.peers.self.name,
-               detail_);
+  if (state_ == View::WORKING && agreement_ == Agreement::kUnchallenged) return ok();
+  return error(
+      Code::kUnavailable, "the member {} is not ready: {}", options_.peers.self.name,
+      state_ == View::WORKING ? "another member's data differs, and a third must decide" : detail_);
 }
 
 void Process::enter(View::State state, const std::string& detail) {

@@ -44,6 +44,11 @@ void Notes::note_host(const std::string& host) {
     hosts_.insert(host);
 }
 
+bool Notes::has_hosts_to_give_back() {
+  const MutexLock lock(mutex_);
+  return !open_ && !hosts_.empty();
+}
+
 Status Notes::tend() {
   if (!security_) return ok();
   const Result<Snapshot> found = store_.glance({KeyRange::only(keys::revocations())});

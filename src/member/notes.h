@@ -22,6 +22,7 @@ class Notes {
   // Before each call. The first that succeeds opens the generation.
   Status open(const std::function<Result<MemberStart>()>& describe_start);
   void note_host(const std::string& host);
+  bool has_hosts_to_give_back();
   // Now and then, since a member that nobody calls hears of no revocation.
   Status tend();
 

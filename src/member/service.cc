@@ -31,7 +31,7 @@ class Service final : public Member::Service {
 
   grpc::Status Snapshot(Context*, const Nothing*, grpc::ServerWriter<Chunk>* stream) override {
     return serve({Role::kOperator}, [&] {
-      RETURN_IF_ERROR(server_.admit().status());
+      RETURN_IF_ERROR(server_.admit_after_roll_call().status());
       return etcd_.snapshot([&](std::string_view bytes) {
         Chunk chunk;
         chunk.set_bytes(bytes.data(), bytes.size());
@@ -50,6 +50,13 @@ class Service final : public Member::Service {
 
   grpc::Status Defragment(Context*, const Nothing*, Nothing*) override {
     return serve({Role::kEtcd}, [&] { return etcd_.defragment(); });
+  }
+
+  grpc::Status GetHash(Context*, const HashRequest* request, Hash* hash) override {
+    return serve({Role::kEtcd}, [&]() -> Status {
+      ASSIGN_OR_RETURN(*hash, etcd_.hash(*request));
+      return ok();
+    });
   }
 
  private:

@@ -29,6 +29,8 @@ class HostsService final : public calls::Hosts::Service {
         if (caller) RETURN_IF_ERROR(budget_.charge(host, *request, Clock::now()));
         if (caller && server_.security()->offer_revocations(request->rejoin().revocations()))
           RETURN_IF_ERROR(server_.admit().status());
+        RETURN_IF_ERROR(server_.roll_call().hear(host, *request));
+        if (ApiServer::is_abandoned()) return absl::CancelledError();
         return HostCalls(server_.store(), keeper).answer(host, *request);
       };
       // A revocation ends every answer from memory, so those need no look for one.

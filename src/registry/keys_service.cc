@@ -63,7 +63,7 @@ class KeysService final : public store::Keys::Service {
   grpc::Status Transact(Context* context, const store::Transaction* request,
                         store::Reply* reply) override {
     return to_grpc([&]() -> Status {
-      ASSIGN_OR_RETURN(const Caller caller, server_.admit());
+      ASSIGN_OR_RETURN(const Caller caller, server_.admit_after_roll_call());
       // Another member has answered, or the caller has given up.
       if (context->IsCancelled()) return absl::CancelledError();
       ASSIGN_OR_RETURN(Store::Reply result, transact_as(store_, caller, from_wire(*request)));

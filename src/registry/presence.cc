@@ -22,6 +22,7 @@ uint64_t question_in(calls::Request request) {
   request.clear_neighbours();
   request.mutable_stamp()->clear_revision();
   request.mutable_stamp()->clear_seal();
+  request.mutable_stamp()->clear_run();
   request.mutable_sync()->clear_sequence();
   request.mutable_sync()->clear_figures();
   return hash_text(request.SerializeAsString());
@@ -67,12 +68,14 @@ Result<calls::Answer> Presence::hear(const std::string& name, const calls::Reque
   if (request.has_neighbours() && request.neighbours().roster() == roster_) host.roster = roster_;
   host.drifted.reset();
   const bool has_news = sync.has_inventory() || is_news(host.figures, sync.figures()) ||
-                        needs_neighbours(host, request);
+                        needs_neighbours(host, request) ||
+                        request.stamp().revision() > stamp_.revision();
   if (is_current(now) && host.answer && host.question == question && !has_news) {
     if (host.figures.SerializeAsString() != sync.figures().SerializeAsString())
       host.drifted = sync.figures();
     calls::Answer same;
     *same.mutable_synced() = *host.answer;
+    *same.mutable_stamp() = stamp_;
     return same;
   }
   if (asking_ >= kMostAtOnce) {
@@ -109,9 +112,11 @@ bool Presence::needs_neighbours(const Host& host, const calls::Request& request)
 }
 
 Status Presence::tick() {
-  RETURN_IF_ERROR(catch_up());
+  ASSIGN_OR_RETURN(const Snapshot head, store_->glance(stamp_keys()));
+  RETURN_IF_ERROR(catch_up(head));
   RETURN_IF_ERROR(show_life());
   MutexLock lock(mutex_);
+  stamp_ = stamp_of(head);
   std::vector<Transaction> writes = give_up_silent();
   add_drift(writes);
   lock.unlock();
@@ -134,8 +139,7 @@ Status Presence::show_life() {
   return store_->transact({.writes = {{keys::keeper(id_), "", lease_}}}).status();
 }
 
-Status Presence::catch_up() {
-  ASSIGN_OR_RETURN(const Store::Reply head, store_->transact({}));
+Status Presence::catch_up(const Snapshot& head) {
   if (head.revision == seen_) return ok();
   if (seen_ != Revision::kNone && seen_ < head.revision) {
     const Result<std::vector<Write>> changes = store_->changes(seen_, head.revision);

@@ -66,7 +66,7 @@ class Presence {
 
   bool is_current(Instant now) const REQUIRES(mutex_);
   Status show_life();
-  Status catch_up();
+  Status catch_up(const Snapshot& head);
   void note(const Write& change) REQUIRES(mutex_);
   void note_ring(const std::string& name, const Write& change) REQUIRES(mutex_);
   void note_roster(const std::string& edition) REQUIRES(mutex_);
@@ -85,6 +85,7 @@ class Presence {
   // Hosts that others may have as their neighbours, in the order of their keys.
   std::map<std::string, Host*> ring_ GUARDED_BY(mutex_);
   std::string roster_ GUARDED_BY(mutex_);
+  records::Stamp stamp_ GUARDED_BY(mutex_);  // So that idle hosts can prove a loss too.
   bool has_answered_ GUARDED_BY(mutex_) = false;
   int asking_ GUARDED_BY(mutex_) = 0;
   std::optional<Instant> ticked_at_ GUARDED_BY(mutex_);

@@ -278,5 +278,15 @@ TEST(ChangesInEtcd, AreThoseBetweenTwoRevisions) {
   EXPECT_EQ(seen, "/b=2/a=none");
 }
 
+TEST_F(PresenceTest, AnIdleHostHearsHowFarTheRegistryHasCome) {
+  start("a");
+  pass(10s);
+  must(memory_->transact({.writes = {{keys::rule("new"), ""}}}));
+  pass(Presence::kTickInterval);
+  const int before = store_->requests();
+  EXPECT_EQ(beat("a").stamp().revision(), raw(revision()));
+  EXPECT_EQ(store_->requests(), before);
+}
+
 }  // namespace
 }  // namespace caravan

@@ -51,12 +51,24 @@ Status RegistryServer::listen(Endpoint address) {
   return ok();
 }
 
+Status RegistryServer::open() {
+  RETURN_IF_ERROR(hooks_.ready());
+  RETURN_IF_ERROR(lookout_.look());
+  return hooks_.open();
+}
+
+Result<Caller> RegistryServer::admit_after_roll_call() {
+  if (roll_call_.is_on()) {
+    RETURN_IF_ERROR(admit().status());
+    RETURN_IF_ERROR(roll_call_.wait());
+  }
+  return admit();  // A host may have brought a revocation.
+}
+
 Result<Caller> RegistryServer::admit() {
   ++calls_;
   RETURN_IF_ERROR(admit_without_etcd().status());
-  RETURN_IF_ERROR(hooks_.ready());
-  RETURN_IF_ERROR(lookout_.look());
-  RETURN_IF_ERROR(hooks_.open());
+  RETURN_IF_ERROR(open());
   // Another member has answered, or the caller has given up.
   if (ApiServer::is_abandoned()) return absl::CancelledError();
   return admit_without_etcd();

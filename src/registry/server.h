@@ -14,6 +14,7 @@
 #include "base/socket.h"
 #include "base/status.h"
 #include "registry/lookout.h"
+#include "registry/roll_call.h"
 #include "registry/store.h"
 #include "security/api_server.h"
 #include "security/credentials.h"
@@ -47,12 +48,15 @@ class RegistryServer {
   // Before `listen`. Its methods must be synchronous, and begin with one of the two admissions.
   void add(std::unique_ptr<grpc::Service> service);
   Status listen(Endpoint address);
+  // Each call does this first. It marks empty data as this release's.
+  Status open();
   Endpoint address() const { return api_->address(); }
 
   // Who makes the call that this thread serves: an operator, a viewer, a host or a member. It
   // fails if that certificate had been revoked when the call began, if etcd cannot say whether it
   // had, or if the data awaits its upgrade. What the caller may do is for the method to judge.
   Result<Caller> admit();
+  Result<Caller> admit_after_roll_call();  // For a person who is to be shown the data.
   // Goes by the revocations that were last seen, for a method that must work while etcd does not.
   Result<Caller> admit_without_etcd() const;
 
@@ -60,6 +64,7 @@ class RegistryServer {
   const std::shared_ptr<Store>& store() const { return store_; }
   const Security& security() const { return security_; }
   const MemberHooks& hooks() const { return hooks_; }
+  RollCall& roll_call() { return roll_call_; }
   uint64_t calls() const { return calls_; }  // How many have asked `admit`.
 
  private:
@@ -67,6 +72,7 @@ class RegistryServer {
   const Security security_;
   const MemberHooks hooks_;
   Lookout lookout_;
+  RollCall roll_call_{*store_};
   std::atomic<bool> listening_ = false;
   std::atomic<uint64_t> calls_ = 0;
   std::vector<std::unique_ptr<grpc::Service>> services_;

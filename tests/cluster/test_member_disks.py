@@ -202,3 +202,16 @@ def test_a_machine_at_a_new_address_takes_the_name_of_one_that_is_gone(etcd, tmp
         two.kill()
         new.wait_until_it_serves()
         assert value_at(new, "/key") == "value" and len(seats(one)) == 3
+
+
+def test_a_machine_that_was_replaced_does_not_take_its_seat_back(etcd, tmp_path):
+    one, two, _ = etcd
+    certs, peers = etcd.cli.environment["CARAVAN_CERTS"], etcd.peers | {"two": free_address()}
+    two.kill()
+    with Member(tmp_path / "new", certs, "two", free_address(), peers) as new:
+        new.wait_until_it_serves()
+        before = seats(new)
+        new.kill()
+        two.start()
+        two.wait_for_log("another machine has replaced this one")
+        assert seats(one) == before

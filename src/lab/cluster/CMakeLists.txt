@@ -1,1 +1,1 @@
-caravan_library(cluster USES caravan::client)
+caravan_library(cluster USES caravan::client caravan::member)

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "control/client/hosts.h"
 #include "lab/cluster/folder.h"
+#include "member/client.h"
 #include "security/authority.h"
 
 namespace caravan {
@@ -73,7 +74,10 @@ Status Cluster::start_etcd(const std::string& ip) {
   etcd_.emplace(std::move(member));
   return wait_until_ready("etcd", *etcd_, [&] {
     RETURN_IF_ERROR(connect_to(endpoint, 1s).status());
-    return client_->registry().hosts().status();
+    const member::View view =
+        member::MemberClient(settings_.etcd_urls, client_->security()).describe();
+    if (view.state() == member::View::WORKING) return ok();
+    return error(Code::kUnavailable, "{}", view.detail());
   });
 }
 

@@ -31,7 +31,7 @@ class Member(Daemon):
         self.data = directory / "data"
         self.socket_folder = self.data / "run"
         security = ("--certs", certs) if certs else ("--insecure",)
-        self._list_hosts = ("host", "list", "--etcd", self.url, *security)
+        self._way = ("--etcd", self.url, *security)
         self._cli = Cli(prefix)
         members = ",".join(map("=".join, peers.items()))
         self._place = ("--name", name, "--members", members, "--data-dir", self.data)
@@ -52,7 +52,7 @@ class Member(Daemon):
 
     def answers(self):
         """The first call also marks an empty etcd as this release's."""
-        return self._cli.run(*self._list_hosts, expect=None).returncode == 0
+        return self._cli.run("host", "list", *self._way, expect=None).returncode == 0
 
     def etcd_says(self, path, text):
         """Whether a page of its etcd, such as /metrics, has that text."""
@@ -119,7 +119,8 @@ class Etcd(Member):
     def start(self):
         super().start()
         self.wait_until_it_serves()
-        self.answers()  # It need not, if a test has revoked the operator.
+        # Unlike any other call, this one does not wait for hosts to show their stamps.
+        self._cli.run("etcd", "status", *self._way, expect=None)
 
     def __iter__(self):
         yield self

@@ -7,6 +7,7 @@ import time
 
 _INTERVAL_S = 0.02
 _USUAL_S = 0.01
+_STANDSTILL_S = 0.1
 
 
 class Lateness:
@@ -31,10 +32,15 @@ class Lateness:
 
     def allowance(self, start, end):
         """Twice what was seen between the two, since each host may have been held up in turn."""
-        return 2 * self.seen(start, end)
+        return 2 * self._overlap(start, end, least_s=0)
 
     def seen(self, start, end):
-        return sum(max(0, min(to, end) - max(since, start)) for since, to in self._delays[:])
+        """For how long this process stood still between the two. Mere slowness does not count."""
+        return self._overlap(start, end, least_s=_STANDSTILL_S)
+
+    def _overlap(self, start, end, least_s):
+        delays = [(since, to) for since, to in self._delays[:] if to - since >= least_s]
+        return sum(max(0, min(to, end) - max(since, start)) for since, to in delays)
 
     def _note(self, due):
         if (now := time.monotonic()) - due > _USUAL_S:

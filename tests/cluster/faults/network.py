@@ -154,19 +154,6 @@ class Network:
         """Resets all of those, as a firewall does that has forgotten them. New ones get through."""
         self._filter_connections(caller, self.connections(caller, callee), "reject with tcp reset")
 
-    @contextlib.contextmanager
-    def refusing(self, caller, callee):
-        """Refuses one node's new connections to another. Gives a function that counts them."""
-        calls = f"ip saddr {self.ip[caller]} ip daddr {self.ip[callee]} tcp flags == syn"
-        chain = ["chain forward { type filter hook forward priority 0;"]
-        chain += [f"{calls} counter reject with tcp reset; }}"]
-        self.hub.run("nft -f -", ["table ip calls {", *chain, "}"])
-        listing = (*self.hub.prefix, "nft", "list table ip calls")
-        try:
-            yield lambda: int(re.search(r"packets (\d+)", output_of(*listing))[1])
-        finally:
-            self.hub.run("nft delete table ip calls")
-
     def narrow(self, sender, receiver, rate):
         """Makes what one node sends to another queue up for so slow a link."""
         device = f"dev to-{receiver}"

@@ -201,7 +201,9 @@ void Standstill::delivered(const Crossing& crossing) {
     const Move& move = world_.oracle.move(crossing.migration);
     for (const uint32_t guest : crossing.header.word().alive()) {
       const Move::Member& member = move.members.at(guest);
-      if (source_awaits_outcome(move, member))
+      // The figures are final once a copy is in quarantine.
+      if (source_awaits_outcome(move, member) &&
+          !member.life->latest_on(*move.source).metadata().quarantined)
         watches_[move.id].moved_by_word.insert(member.life->spec.name);
     }
   }

@@ -88,3 +88,14 @@ def test_a_host_takes_no_new_template_while_its_hook_runs(cluster, fleet):
     held.unlink()
     fleet.wait_for("done")
     cluster.cli(*create)
+
+
+def test_a_restore_does_not_offer_a_host_whose_reboot_is_still_to_come(cluster, fleet):
+    host = cluster.add_host("a")
+    snapshot = cluster.snapshot()
+    runner = fleet.roll("--expect-restart")
+    wait_until(lambda: fleet.steps()["a"] == "returning", "the hook to end")
+    runner.kill()
+    cluster.restore(snapshot)
+    cluster.await_recovery()
+    assert host.show()["state"] == "cordoned"

@@ -8,7 +8,7 @@ At 51177ce QEMU ran as the agent's user with no filter. The tests still show wha
 read another guest through `/proc`, wrote the arena by three routes, and grew a mapping over all of it with `mremap`.
 
 The design asks for more than an ordinary sandbox gives. To need few mappings, QEMU's RAM lies over frames that are not its own, and only a
-userfaultfd hides them. [The guide](../docs/qemu.md#a-qemu-that-has-been-taken-over) says what holds now.
+userfaultfd hides them. The guide says what holds now.
 
 ## What we chose
 

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from harness import FAILED, MIB, PAGE, frames_of, wait_until
-from harness.gate import LISTING_OF_HOSTS, Gate
+from harness.gate import Gate
 from harness.intruder import WireStream, connect, data_address
 from test_templates import file_of
 
@@ -265,7 +265,7 @@ def test_nor_if_the_vm_moves_while_the_hosts_are_asked(cluster, image):
         words = ("template", "prune", "--host", "a", "--force", "--etcd", gate.url)
         with cluster.cli.daemon(cluster.directory / "prune", *words) as prune:
             gate.wait_until_closed()
-            gate.close_after(LISTING_OF_HOSTS)  # It lists the hosts to know whom to ask.
+            gate.close_after(rb"/caravan/hosts/\xff")  # It lists the hosts to know whom to ask.
             gate.open()
             gate.wait_until_closed()
             prune.freeze()

@@ -10,9 +10,6 @@ from .addresses import free_address
 from .cli import ROOT
 from .daemon import wait_until
 
-# An HTTP/2 frame with an empty request, which only the query for all hosts is.
-LISTING_OF_HOSTS = rb"(?s)\0\0\x05\0\x01....\0{5}"
-
 
 def host_call(name, holding=b""):
     """A pattern for a call of proto/calls.proto, by any host, with these bytes in it."""

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -191,3 +192,21 @@ def test_a_host_whose_hook_runs_is_cordoned_though_the_snapshot_has_no_roll(clus
         (tmp_path / "begun").unlink()
         assert "its hook may still run" in a.show()["cordon_reason"]
         assert a.show()["state"] == "cordoned"
+
+
+def test_a_vm_that_was_reported_behind_a_restored_namesake_is_not_overlooked(cluster):
+    a, b = cluster.add_hosts("a", "b")
+    create(cluster, "x", "a")
+    snapshot = cluster.snapshot()
+    cluster.cli("vm", "delete", "x")
+    create(cluster, "x", "b")
+    a.kill_agent()
+    cluster.restore(snapshot)
+    cluster.await_recovery(but="a")
+    b.kill_agent(signal.SIGTERM)
+    a.start()
+    cluster.await_recovery()
+    assert "has the VMs x" in cluster.cli.error("host", "delete", "b", expect=FAILED)
+    assert "is on host b" in cluster.cli.error("vm", "delete", "x", expect=FAILED)
+    b.start()
+    wait_until(lambda: cluster.placement() == {("b", "running")}, "the later x to be recorded")

@@ -140,6 +140,13 @@ struct Doubts {
     doubts.recovery = message_of(heard);
     ASSIGN_OR_RETURN(doubts.open, migrations_of_deniers(client, sightings));
     ASSIGN_OR_RETURN(doubts.findings, read_findings(client.store(), denied));
+    for (const records::Vm& vm : denied) {
+      for (const auto& [host, finding] : doubts.findings[vm.name()]) {
+        if (!finding.has_copy() || finding.copy().uid() == vm.uid()) continue;
+        ASSIGN_OR_RETURN(const bool alive, client.registry().is_alive(host));
+        if (!alive) doubts.namesakes[vm.name()] = host;
+      }
+    }
     return doubts;
   }
 
@@ -154,11 +161,22 @@ struct Doubts {
         doubt(fmt::format("{0} has a copy; see `caravan host show {0}`", host));
     }
     allow_for_copies(sighting, open);
+    // A restore can bring back the record of a deleted VM, whose successor gets the name as soon as
+    // its host is heard again.
+    if (const auto host = namesakes.find(sighting.record.name()); host != namesakes.end()) {
+      sighting.owner = Sighting::Owner::kSilent;
+      sighting.vm = unseen(sighting.record, api::Vm::UNKNOWN,
+                           fmt::format("its host does not answer, and the record is of another VM "
+                                       "of that name, which {} does not have",
+                                       sighting.record.host()));
+      sighting.vm.set_host(host->second);
+    }
   }
 
   std::string recovery;  // Who is awaited, if anybody is.
   std::vector<MigrationEntry> open;
   Findings findings;
+  std::map<std::string, std::string> namesakes;  // A silent host that has reported one, by name.
 };
 
 // A VM that its owner denies may have moved, or been deleted, since its record was read, and an

@@ -1,5 +1,7 @@
 // etcd is restored under agents that run on. The seeds do that at random moments.
 
+#include <gtest/gtest-spi.h>
+
 #include "agent/host/quarantine.h"
 #include "registry/generation.h"
 #include "sim/stage.h"
@@ -53,6 +55,24 @@ TEST_F(Restore, InACommitLeavesBothCopiesStoppedAndEitherCanBeRevived) {
   EXPECT_THAT(move->ending->reason(), testing::HasSubstr("forgotten"));
   cut_link(0);
   EXPECT_TRUE(revive(destination, vm).ok());
+}
+
+// A known defect: see journal/open.md.
+TEST_F(Restore, InALaterRoundLeavesTheVmsThatHadMovedInTheReport) {
+  const Names vms = {vm, make_guests(1, 1).front()};
+  options.set_commit_each(true);
+  held = [](const Crossing& crossing) { return crossing.header.leave().round() == 2; };
+  start(vms, Options::RELAY);
+  AWAIT(count(Kind::kLeave) == 2);
+  cut_link(1);
+  world.restores.restore_latest();
+  ASSERT_EQ(finish(), Migration::ABORTED);
+  cut_link(0);
+  const auto moved = [&](const std::string& each) {
+    return copy(each, destination).is(Standing::kResident);
+  };
+  ASSERT_EQ(std::ranges::count_if(vms, moved), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move->ending->committed_vms_size(), 1), "committed_vms");
 }
 
 TEST_F(Restore, OfACommitThatHadBeenForgottenDoesNotStopTheVmThatRanOnAtHome) {

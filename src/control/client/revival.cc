@@ -37,14 +37,23 @@ Result<NamesByHost> possible_holders(const Client& client, const records::Vm& co
 
 // Only if the registry knows how the copy came to be stopped does it know where the VM went then.
 // What hosts remember is no proof, since any of them may have an old or empty disk too.
+// Nor are `traces` from an earlier generation, since the VM may have moved on in what was lost. No
+// open migration outlives a loss.
 Status check_history_known(const Client& client, const records::Vm& copy, const std::string& round,
-                           bool has_traces) {
+                           std::vector<KeyRange> traces) {
   if (!round.empty()) {
     const Result<MigrationEntry> recorded = client.registry().migration(round);
-    if (!absl::IsNotFound(recorded.status())) return recorded.status();
-  } else if (has_traces) {
-    return ok();
+    if (recorded.ok() ? recorded->open : !absl::IsNotFound(recorded.status()))
+      return recorded.status();
+    traces = {KeyRange::only(keys::migration_record(round))};
   }
+  ASSIGN_OR_RETURN(const Snapshot now, client.store().read({KeyRange::only(keys::generation())}));
+  Transaction all_old{.ordered = true};
+  for (const KeyRange& trace : traces)
+    all_old.conditions.push_back(
+        Condition::not_written_since(trace, Revision{generation_in(now).revision()}));
+  ASSIGN_OR_RETURN(const bool unknown, try_write(client.store(), all_old));
+  if (!unknown) return ok();
   return error(
       Code::kFailedPrecondition,
       "etcd has forgotten why this copy was stopped, so {} may have gone to a host that etcd "
@@ -97,9 +106,9 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
       request.set_known_epoch(std::max(request.known_epoch(), found->copy().epoch()));
   }
   if (!force && !went_nowhere) {
-    const bool has_traces = !marks.entries.empty() || (record && record->uid() == copy.uid() &&
-                                                       record->epoch() >= chosen.copy().epoch());
-    RETURN_IF_ERROR(check_history_known(client, copy, chosen.copy().migration(), has_traces));
+    if (record && record->uid() == copy.uid() && record->epoch() >= chosen.copy().epoch())
+      ranges.push_back(KeyRange::only(keys::vm(name)));
+    RETURN_IF_ERROR(check_history_known(client, copy, chosen.copy().migration(), ranges));
   }
   return client.registry().permit_revival(host, name, VmId{copy.uid()},
                                           Epoch{request.recorded_epoch()},

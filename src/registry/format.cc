@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kKey = "/caravan-format";
 constexpr const char* kFormat = "2";
+constexpr const char* kUpgraded = "/caravan-upgraded";
 constexpr const char* kDropped = "/caravan-dropped";  // Followed by a key.
 
 class UntilMarked final : public Store {
@@ -56,11 +57,17 @@ Result<Upgrade> upgrade_format(Store& store, const std::function<Status(Store&)>
   if (!marked) {
     UntilMarked guarded(store);
     RETURN_IF_ERROR(check(guarded));
-    RETURN_IF_ERROR(guarded.transact({.writes = {{kKey, kFormat}}}).status());
+    RETURN_IF_ERROR(guarded.transact({.writes = {{kKey, kFormat}, {kUpgraded, ""}}}).status());
   }
-  ASSIGN_OR_RETURN(const Snapshot notes, store.read({KeyRange::under(kDropped)}));
+  ASSIGN_OR_RETURN(const Snapshot notes,
+                   store.read({KeyRange::under(kDropped), KeyRange::only(kUpgraded)}));
+  if (!notes.has(kUpgraded)) {
+    return error(Code::kFailedPrecondition,
+                 "these members began with empty folders, and have no data of release 0.1.0; stop "
+                 "them all, and give each the `data_dir` that its etcd had");
+  }
   Upgrade upgrade{.needed = !marked};
-  for (const auto& [key, note] : notes.entries)
+  for (const auto& [key, note] : notes.within(KeyRange::under(kDropped)))
     upgrade.dropped.push_back(printable(key.substr(std::string_view(kDropped).size())));
   return upgrade;
 }

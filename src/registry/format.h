@@ -24,6 +24,7 @@ struct Upgrade {
 
 // Runs `check` unless the store is marked, and then marks it. Several members may do so at once.
 // What `check` writes counts only until the mark, so a late run harms nothing that came after.
+// It fails for a store that was marked while empty, since the data that is meant lies elsewhere.
 Result<Upgrade> upgrade_format(Store& store, const std::function<Status(Store&)>& check);
 
 // The failure of `check_format`. It is also what etcd means while its own access control is on.

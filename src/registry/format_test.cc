@@ -20,7 +20,7 @@ TEST(Format, AnEmptyStoreIsThisReleasesForGood) {
   must(check_format(store));
   must(store.transact({.writes = {{kOrder, "vm"}}}));
   must(check_format(store));
-  EXPECT_FALSE(must(upgrade_format(store, erase_order)).needed);
+  EXPECT_THAT(upgrade_format(store, erase_order), FailsWith(Code::kFailedPrecondition, "data_dir"));
   EXPECT_TRUE(must(store.read({KeyRange::only(kOrder)})).has(kOrder));
 }
 

@@ -145,10 +145,16 @@ Result<bool> reinstate(Store& store, const records::Host& record, const Snapshot
       .conditions = {same_generation(now), Condition::not_written_since(latest, since)},
       .reads = {{latest}, {KeyRange::only(keys::host_record(host))}},
       .ordered = true};
+  // Data that the host has never seen may have given its number to an earlier agent of its own.
+  const auto known = decode<records::Host>(now, keys::host_record(host));
+  const bool is_own = known.ok() && known->api_address() == record.api_address() &&
+                      known->token() == record.token();
   if (recorded < record.incarnation()) {
     write.writes = {{latest.begin, number},
                     {brought, number},
                     {keys::host_record(host), record.SerializeAsString()}};
+  } else if (recorded == record.incarnation() && is_own) {
+    write.writes = {{keys::host_record(host), record.SerializeAsString()}};
   }
   ASSIGN_OR_RETURN(const Store::Reply after, store.transact(write));
   const auto holder = decode<records::Host>(after, keys::host_record(host));
@@ -275,6 +281,7 @@ Status rejoin(Store& store, const std::string& host, const calls::Rejoining& rej
   std::vector<KeyRange> ranges = stamp_keys();
   ranges.push_back(KeyRange::under(keys::heard(host)));
   ranges.push_back(KeyRange::only(keys::incarnation(host)));
+  ranges.push_back(KeyRange::only(keys::host_record(host)));
   Snapshot now;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(now, store.read(ranges));

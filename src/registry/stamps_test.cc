@@ -99,6 +99,19 @@ TEST_F(Stamps, OneHostLeadsAnEmptyRegistryToAllTheOthers) {
   EXPECT_THAT(fleet, IsEmpty());
 }
 
+TEST_F(Stamps, AnAgentReplacesTheRecordOfAnEarlierOneThatHadItsNumber) {
+  const std::string key = keys::host_record("a");
+  Snapshot saved = save();
+  const std::string own = saved.value_of(key);
+  records::Host earlier;
+  ASSERT_TRUE(earlier.ParseFromString(own));
+  earlier.set_version("0.1.0");
+  saved.entries[key].value = earlier.SerializeAsString();
+  restore(saved);
+  call(a_);
+  EXPECT_EQ(save().value_of(key), own);
+}
+
 TEST_F(Stamps, AnAgentKeepsItsIncarnationUnlessItHasLostItsName) {
   const Snapshot saved = save();
   start("a");

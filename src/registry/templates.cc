@@ -56,6 +56,10 @@ Name name_in(const Snapshot& found, const std::string& name, const std::string& 
   } else {  // Release 0.1.0 stored none.
     for (const auto& [holder, holding] : read.holdings)
       read.tag = hear_report(read.tag, GenerationId::kNone, holding);
+    // Its records have only what an operator has decided, and the upgrade has lost none of them.
+    if (generation_in(found).cause() == records::Generation::UPGRADED &&
+        read.tag.meanings_size() == 1)
+      read.tag = decide_tag(read.tag, read.generation, read.tag.meanings(0));
   }
   return read;
 }

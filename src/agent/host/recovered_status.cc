@@ -88,8 +88,11 @@ Recovered recover_status(Host& host, const records::Migration& record,
                          const Result<MigrationEntry>& entry, const Departures& departures) {
   using namespace protocol::source_commit;
   const State& commit = settlement.rules().state().commit;
-  api::Migration status = unheard_end.value_or(record.status());
+  // Only the agent that drove it knew its figures, which an end on record has kept.
+  api::Migration status =
+      unheard_end.value_or(entry.ok() && entry->ending ? *entry->ending : record.status());
   std::optional<bool> owes_word;
+  status.clear_missing_vms();
   status.clear_committed_vms();
   status.clear_quarantined_vms();
   status.clear_resolved_vms();

@@ -35,11 +35,12 @@ std::vector<char*> environment_without_settings() {
 
 // posix_spawn cannot ask for a signal at the parent's death.
 Result<Child> Child::start(std::vector<std::string> command, const std::filesystem::path& directory,
-                           int kept) {
+                           int kept, bool quiet) {
   std::vector<char*> arguments;
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   const std::vector<char*> environment = environment_without_settings();
+  ASSIGN_OR_RETURN(const Fd nowhere, open_file("/dev/null", O_WRONLY));
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return os_error("cannot start {}", command[0]);
   const Fd failures(ends[0]);
@@ -52,6 +53,7 @@ Result<Child> Child::start(std::vector<std::string> command, const std::filesyst
     ::sigemptyset(&none);
     ::sigprocmask(SIG_SETMASK, &none, nullptr);
     ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+    if (quiet) ::dup2(nowhere.get(), STDERR_FILENO);
     ::dup2(STDERR_FILENO, STDOUT_FILENO);
     if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent &&
         ::fcntl(kept, F_SETFD, 0) == 0 && ::chdir(directory.c_str()) == 0) {

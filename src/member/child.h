@@ -12,12 +12,12 @@
 namespace caravan::member {
 
 // etcd or etcdctl, which the kernel kills when the thread that started it ends. It writes to our
-// standard error, and takes no settings from the environment.
+// standard error unless it is `quiet`, and takes no settings from the environment.
 class Child {
  public:
   // It runs in `directory`, and inherits no descriptor but `kept`.
   static Result<Child> start(std::vector<std::string> command,
-                             const std::filesystem::path& directory, int kept);
+                             const std::filesystem::path& directory, int kept, bool quiet = false);
   Child(Child&&) = default;
   ~Child();  // It asks the program to end, and soon insists.
 

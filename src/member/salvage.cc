@@ -3,11 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <poll.h>
 
-#include <array>
-#include <fstream>
-
 #include "base/socket.h"
 #include "member/child.h"
+#include "member/database.h"
 #include "member/folder.h"
 #include "member/local_etcd.h"
 #include "member/options.h"
@@ -24,34 +22,6 @@ Status damaged(const Folder& folder) {
                folder.database().string());
 }
 
-// On some damage, etcd and etcdctl neither go on nor end.
-Duration patience_with(const Folder& folder) {
-  std::error_code missing;
-  const uintmax_t bytes = fs::file_size(folder.database(), missing);
-  return 2min + 1s * static_cast<int64_t>(missing ? 0 : bytes / kMiB);
-}
-
-// Neither of them notices that a database is shorter than its first page says.
-bool is_cut_short(const fs::path& database) {
-  struct {
-    std::array<char, 24> before;
-    uint32_t page_bytes;
-    std::array<char, 28> between;
-    uint64_t pages;
-  } head{};
-  std::error_code missing;
-  return std::ifstream(database, std::ios::binary)
-             .read(reinterpret_cast<char*>(&head), sizeof head) &&
-         fs::file_size(database, missing) < head.pages * head.page_bytes;
-}
-
-Status check_database(const Folder& folder) {
-  ASSIGN_OR_RETURN(Child check, Child::start({"etcdctl", "snapshot", "status", folder.database()},
-                                             folder.run(), folder.lock()));
-  const bool ended = wait_for(check.ended(), POLLIN, patience_with(folder));
-  return ended && check.wait() == 0 ? ok() : damaged(folder);
-}
-
 // Empty if etcd cannot start on it.
 Result<std::optional<Saved>> replay(const Folder& copy, const fs::path& file) {
   ASSIGN_OR_RETURN(const Disk disk, copy.inspect());
@@ -65,7 +35,7 @@ Result<std::optional<Saved>> replay(const Folder& copy, const fs::path& file) {
                  {"--force-new-cluster", "--log-level=error", "--enable-grpc-gateway=false"});
   ASSIGN_OR_RETURN(const Child child, Child::start(command, copy.run(), copy.lock()));
   LocalEtcd etcd(copy.socket(), EtcdSocket::administrators_token(key));
-  for (const Instant end = Clock::now() + patience_with(copy); !etcd.catch_up().ok();) {
+  for (const Instant end = Clock::now() + patience_with(copy.database()); !etcd.catch_up().ok();) {
     if (wait_for(child.ended(), POLLIN, 20ms) || Clock::now() > end) return std::nullopt;
   }
   return save_snapshot(file, [&](const Sink& sink) { return etcd.snapshot(sink); });
@@ -88,7 +58,8 @@ Result<Salvaged> salvage(const fs::path& data_dir, const fs::path& file) {
   }
   ASSIGN_OR_RETURN(const std::optional<Saved> whole, replay(copy, file));
   if (whole) return Salvaged{*whole};
-  RETURN_IF_ERROR(check_database(folder));
+  ASSIGN_OR_RETURN(const bool sound, is_sound(folder));
+  if (!sound) return damaged(folder);
   ASSIGN_OR_RETURN(const Saved part, save_snapshot(file, snapshot_of_database(folder.database())));
   return Salvaged{part, /*has_log=*/false};
 }

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/random.h"
 #include "base/units.h"
+#include "member/database.h"
 #include "member/folder.h"
 
 namespace caravan::member {
@@ -122,6 +123,10 @@ Result<Restored> restore_snapshot(const fs::path& file, const fs::path& data_dir
   const fs::path copy = folder.run() / Folder::kScratchName;
   Restored restored;
   ASSIGN_OR_RETURN(restored.snapshot, save(copy, file, contents_of(file)));
+  ASSIGN_OR_RETURN(const bool usable, can_unpack(copy, folder));
+  if (!usable)
+    return invalid("{} is damaged, so that etcd cannot unpack it; restore an earlier one",
+                   file.string());
   ASSIGN_OR_RETURN(restored.old_data, folder.begin_with(copy));
   return restored;
 }

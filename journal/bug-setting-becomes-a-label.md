@@ -4,7 +4,7 @@
 
 **The cause.** The packaged file ended in `[label]`.
 
-**The fix.** It no longer does, and a setting's name under `[label]` is an error. It came with [the refused work](refused-work.md).
+**The fix.** A setting's name under `[label]` is an error. The file [cannot change](bug-upgrade-asked-about-settings.md). It came with [the refused work](refused-work.md).
 
 **The test.** `test_a_setting_is_not_taken_for_a_label`.
 

@@ -1,10 +1,12 @@
-"""The package does not replace an agent whose VMs the new one could not adopt."""
+"""The package asks no question, and replaces no agent whose VMs the new one could not adopt."""
 
 import os
 import re
 import subprocess
 
+import pytest
 from harness.cli import ROOT
+from harness.package import RELEASED
 
 PREINST = ROOT / "packaging/debian/caravan.preinst"
 
@@ -23,3 +25,9 @@ def test_it_refuses_vms_of_another_layout():
 
     assert installs_over(layout)
     assert not installs_over(layout - 3)
+
+
+@pytest.mark.parametrize("file", ["packaging/agent.toml", "packaging/operator.toml"])
+def test_a_released_file_of_settings_never_changes(file):
+    """Even for a comment, dpkg would stop the upgrade to ask wherever the file was filled in."""
+    assert (ROOT / file).read_bytes() == (RELEASED / "../.." / file).read_bytes()

@@ -14,7 +14,7 @@ pytestmark = [
     pytest.mark.xdist_group("systemd"),  # So the packages are built once.
 ]
 
-INSTALL = "dpkg --force-confold -i /srv/new/*.deb"
+INSTALL = "dpkg -i /srv/new/*.deb"
 REMOVE = "dpkg --remove caravan"
 MEMBER = 'name = "one"\nlisten = "127.0.0.1:2379"\nmembers = "one=127.0.0.1:2380"'
 
@@ -87,7 +87,9 @@ def test_vms_outlive_all_that_is_done_to_the_unit_and_the_package(machine):
 
 
 def test_an_upgrade_shelters_the_vms_of_the_release_and_strands_no_member(machine):
-    machine("dpkg -i /srv/released/*.deb")
+    # A stock Debian has no setting that answers dpkg's questions.
+    machine("rm -f /etc/dpkg/dpkg.cfg /etc/dpkg/dpkg.cfg.d/*; dpkg -i /srv/released/*.deb")
+    machine("echo '# Ours.' >>/etc/caravan/operator.toml")
     url, certs = "https://127.0.0.1:2379", "/root/certs"
     machine(
         f"systemd-run etcd --data-dir /root/etcd --{{listen,advertise}}-client-urls={url}"

@@ -85,7 +85,8 @@ class Call {
         return registry_.remove_vms(vector_of(request.remove_vms().vms()));
       case Request::kTombstoneVms:
         return registry_.tombstone_vms(vector_of(request.tombstone_vms().vms()));
-      case Request::kTombstoneUnlessMoved:
+      case Request::kTombstoneUnlessMoved:  // The host lacks some, which an awaited one may have.
+        RETURN_IF_ERROR(check_nobody_awaited(store_, "delete a VM that its host lacks", host));
         return give(registry_.tombstone_unless_moving(
             vector_of(request.tombstone_unless_moved().vms()), {}, {}));
       case Request::kOwnVms:

@@ -99,9 +99,10 @@ class Registry {
   Status tombstone_vms(std::span<const records::Vm> vms);
   // The same, for all or none of up to kMaxGroup, and for one who has asked `hosts` after `since`
   // whether the VMs are moving. False if one of those has opened a migration meanwhile, or a VM has
-  // moved, so that it must look again.
+  // moved, or a proviso fails, so that it must look again.
   Result<bool> tombstone_unless_moving(std::span<const records::Vm> vms,
-                                       const std::vector<std::string>& hosts, Revision since);
+                                       const std::vector<std::string>& hosts, Revision since,
+                                       std::vector<Condition> provisos = {});
   Result<std::vector<VmId>> tombstones_of(const std::string& host);
   // The same, as the VMs that they name.
   Result<std::vector<records::Vm>> tombstoned_on(const std::string& host);

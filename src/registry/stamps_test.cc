@@ -130,6 +130,27 @@ TEST_F(Stamps, AnAgentKeepsItsIncarnationUnlessItHasLostItsName) {
   EXPECT_EQ(second.sync().status().code(), Code::kAborted);
 }
 
+TEST_F(Stamps, AHostDeletesNoVmThatItLacksWhileAnotherIsAwaited) {
+  const auto vms = group_on({"a"}, 1, "x");
+  must(a_.add_vms(vms));
+  restore(save());
+  call(a_);
+  for (const char* name : {"a", "c"}) speak(name);
+  EXPECT_THAT(a_.tombstone_unless_moved(vms),
+              FailsWith(Code::kFailedPrecondition, "cannot delete"));
+  speak("b");
+  EXPECT_TRUE(must(a_.tombstone_unless_moved(vms)));
+}
+
+TEST_F(Stamps, AConsentToADeletionDoesNotOutlastARestore) {
+  const auto vms = group_on({"a"}, 1, "x");
+  must(a_.add_vms(vms));
+  const Snapshot saved = save();
+  restore(saved);
+  EXPECT_FALSE(must(Registry(store_).tombstone_unless_moving(vms, {"a"}, saved.revision,
+                                                             {same_generation(saved)})));
+}
+
 TEST_F(Stamps, AnOldDiskCommitsNothingThoughItsRevisionHasCaughtUp) {
   open_migration();
   must(a_.record_leave("m-1", 0));

@@ -168,12 +168,12 @@ Status Registry::tombstone_vms(std::span<const records::Vm> vms) {
 // A migration's claims are written as it is opened, and outlast it.
 Result<bool> Registry::tombstone_unless_moving(std::span<const records::Vm> vms,
                                                const std::vector<std::string>& hosts,
-                                               Revision since) {
+                                               Revision since, std::vector<Condition> provisos) {
   std::vector<KeyRange> claims;
   claims.reserve(hosts.size());
   for (const std::string& host : hosts) claims.push_back(KeyRange::under(keys::claim(host)));
-  const std::vector<Condition> provisos =
-      none_written_since(std::move(claims), since, kMaxConditions / 2);
+  std::ranges::copy(none_written_since(std::move(claims), since, kMaxConditions / 2),
+                    std::back_inserter(provisos));
   ASSIGN_OR_RETURN(const Leaving leaving, left_by_deletion(*store_, vms));
   bool allowed = true;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {

@@ -68,7 +68,7 @@ TEST_F(TemplateInAFile, ThePageCacheDoesNotVouchForIt) {
 
 TEST_F(TemplateInAFile, IsDeletedAsDamagedOnlyIfItStillIs) {
   reboot([&] { flip_a_bit(); });
-  EXPECT_FALSE(recorded());
+  EXPECT_FALSE(world.await([&] { return recorded(); }, 1min, 100ms));  // Looks are rare by now.
   flip_a_bit();
   EXPECT_TRUE(absl::IsFailedPrecondition(remove(/*force=*/false)));
   ASSERT_TRUE(recorded());

@@ -204,22 +204,30 @@ Status check_none_is_moving(const Orders& orders) {
   return ok();
 }
 
+// A host that has yet to speak may have the VM, or a later one of the same name.
+Status check_all_have_spoken(const Client& client, bool force) {
+  return force ? ok() : check_nobody_awaited(client.store(), "delete a VM without --force");
+}
+
 // One write decides for all hosts, once those that answer have agreed. A host's consent reserves
 // nothing, so it holds only until that host opens another migration. False if nothing was written.
 Result<bool> tombstone_with_consent(const Client& client, const Orders& orders,
-                                    const std::vector<Sighting>& sightings) {
+                                    const std::vector<Sighting>& sightings, bool force) {
   std::set<std::string> asked;
   for (const Sighting& each : sightings) {
     if (each.owner != Sighting::Owner::kSilent) asked.insert(each.record.host());
   }
-  ASSIGN_OR_RETURN(const Snapshot before, client.store().read({KeyRange::only(keys::unused())}));
+  ASSIGN_OR_RETURN(const Snapshot before,
+                   client.store().read({KeyRange::only(keys::generation())}));
+  RETURN_IF_ERROR(check_all_have_spoken(client, force));
   RETURN_IF_ERROR(check_none_is_moving(orders));
   RETURN_IF_ERROR(check_willing(orders));
   // A host's consent is for a name, whose record may just have passed to a later VM.
   ASSIGN_OR_RETURN(const auto standing, client.registry().locate(records_of(sightings)));
   if (standing.size() < sightings.size()) return false;
-  Result<bool> written = client.registry().tombstone_unless_moving(
-      records_of(sightings), {asked.begin(), asked.end()}, before.revision);
+  Result<bool> written =
+      client.registry().tombstone_unless_moving(records_of(sightings), {asked.begin(), asked.end()},
+                                                before.revision, {same_generation(before)});
   RETURN_IF_ERROR(with_doubt_about_deletion(written.status()));
   return written;
 }
@@ -227,8 +235,7 @@ Result<bool> tombstone_with_consent(const Client& client, const Orders& orders,
 // False if a VM may have moved since it was looked for, and so none has been deleted.
 Result<bool> try_to_delete(const Client& client, const Names& names, bool force, Uids& meant,
                            Names& lingering) {
-  // A host that has yet to speak may have the VM, or a later one of the same name.
-  if (!force) RETURN_IF_ERROR(check_nobody_awaited(client.store(), "delete a VM without --force"));
+  RETURN_IF_ERROR(check_all_have_spoken(client, force));
   ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_up(client, names));
   NamesByHost by_host;
   for (const Sighting& each : sightings) {
@@ -247,13 +254,15 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
     }
   }
   ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
-  const auto is_silent = [](const Sighting& each) {
-    return each.owner == Sighting::Owner::kSilent;
+  // An agent knows of no force.
+  const auto may_need_force = [&](const Sighting& each) {
+    return force && (each.owner == Sighting::Owner::kSilent ||
+                     each.vm.state() == api::Vm::UNKNOWN || each.vm.state() == api::Vm::LOST);
   };
-  if (orders.size() == 1 && std::ranges::none_of(sightings, is_silent)) {
+  if (orders.size() == 1 && std::ranges::none_of(sightings, may_need_force)) {
     RETURN_IF_ERROR(orders.front().first.delete_vms(uids_of(names, sightings)));
   } else {
-    ASSIGN_OR_RETURN(const bool written, tombstone_with_consent(client, orders, sightings));
+    ASSIGN_OR_RETURN(const bool written, tombstone_with_consent(client, orders, sightings, force));
     if (!written) return false;
     lingering = end_deleted(client, orders, sightings);
   }

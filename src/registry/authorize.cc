@@ -56,7 +56,8 @@ Status check_members(const records::Migration& move, const api::Migration& statu
 
 Request registration_of(const calls::Rejoining& rejoining) {
   Request request;
-  *request.mutable_register_host() = rejoining.record();
+  *request.mutable_register_host() =
+      rejoining.has_record() ? rejoining.record() : rejoining.memo().registration();
   return request;
 }
 
@@ -78,7 +79,10 @@ class Rules {
         return ok();
 
       case Request::kRejoin:
-        return request.rejoin().has_record() ? judge(registration_of(request.rejoin())) : ok();
+        return request.rejoin().has_record() ||
+                       request.rejoin().memo().registration().name() == caller_
+                   ? judge(registration_of(request.rejoin()))
+                   : ok();
       case Request::kRegisterHost:
         RETURN_IF_ERROR(check_caller(request.register_host().name()));
         RETURN_IF_ERROR(check_small(request.register_host()));

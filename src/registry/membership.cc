@@ -127,9 +127,11 @@ Result<Answer> Membership::send(Request request, std::optional<int64_t> seen) {
 
 bool Membership::take(const Request& request, const Answer& answer) {
   seen_ = std::max(seen_, answer.revision());
-  if (request.has_register_host() && answer.number() != 0) {
+  const bool registered = request.has_register_host() && answer.number() != 0;
+  if (registered) {
     record_ = request.register_host();
     record_.set_incarnation(answer.number());
+    *memo_.mutable_registration() = record_;
     replaced_ = false;
   }
   if (answer.has_neighbours()) {
@@ -143,7 +145,8 @@ bool Membership::take(const Request& request, const Answer& answer) {
   if (later) *memo_.mutable_stamp() = answer.stamp();
   if (answer.has_synced()) ++answered_syncs_;
   const bool moved = note_addresses(request, answer, memo_);
-  return note_peer(request, answer, memo_) || moved || later || answer.has_neighbours();
+  return note_peer(request, answer, memo_) || registered || moved || later ||
+         answer.has_neighbours();
 }
 
 // Several threads may do this at once, and the first to be answered counts.

@@ -299,6 +299,9 @@ Status rejoin(Store& store, const std::string& host, const calls::Rejoining& rej
       current != 0 && current != stamp.generation()) {
     if (rejoining.has_record()) {
       ASSIGN_OR_RETURN(has_name, reinstate(store, rejoining.record(), now));
+    } else if (rejoining.memo().registration().name() == host) {
+      // The machine may have got the name after the snapshot. Its new agent has none to lose yet.
+      RETURN_IF_ERROR(reinstate(store, rejoining.memo().registration(), now).status());
     }
     if (has_name) RETURN_IF_ERROR(meet(store, host, rejoining.memo(), now));
   }

@@ -151,6 +151,16 @@ TEST_F(Stamps, AConsentToADeletionDoesNotOutlastARestore) {
                                                              {same_generation(saved)})));
 }
 
+TEST_F(Stamps, ANewAgentBringsBackOnlyItsOwnHostsRegistration) {
+  const Snapshot saved = save();
+  const records::Memo memo = start("a").membership().memo();
+  restore(saved);
+  rejoin_as("c", memo);
+  EXPECT_EQ(must(Registry(store_).host("a")).record.incarnation(), 1);
+  rejoin_as("a", memo);
+  EXPECT_EQ(must(Registry(store_).host("a")).record.incarnation(), 2);
+}
+
 TEST_F(Stamps, AnOldDiskCommitsNothingThoughItsRevisionHasCaughtUp) {
   open_migration();
   must(a_.record_leave("m-1", 0));

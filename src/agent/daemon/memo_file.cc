@@ -6,6 +6,7 @@
 
 #include "agent/daemon/token.h"
 #include "base/file.h"
+#include "base/own_address.h"
 #include "base/random.h"
 
 namespace caravan {
@@ -21,6 +22,10 @@ MemoFile::MemoFile(const AgentOptions& options, HostRegistry& registry)
       memo.Clear();
   }
   memo.set_fleet(fleet);
+  // The folder may have been copied from another machine.
+  const Result<Endpoint> address = Endpoint::parse(memo.registration().api_address());
+  if (!address.ok() || !is_of_this_machine(*address) || memo.registration().name() != host_)
+    memo.clear_registration();
   const auto revocations = [keyring = options.security] {
     return keyring ? keyring->revocations().pem : "";
   };
@@ -38,7 +43,8 @@ Status MemoFile::note_hook(const std::string& roll, bool running) {
 // It changes often and is small, so it is overwritten in place, by one call.
 void MemoFile::write() {
   const records::Memo memo = registry_.membership().memo();
-  const std::string essence = fmt::format("{} {}", memo.stamp().generation(), memo.hook());
+  const std::string essence = fmt::format("{} {} {}", memo.stamp().generation(),
+                                          memo.registration().incarnation(), memo.hook());
   if (essence != durable_) make_folder(file_.parent_path()).IgnoreError();
   const Result<Fd> file = open_file(file_, O_WRONLY | O_CREAT | O_NONBLOCK);
   if (file.ok() && google::protobuf::util::SerializeDelimitedToFileDescriptor(memo, file->get()) &&

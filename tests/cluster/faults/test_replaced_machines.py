@@ -10,6 +10,7 @@ import pytest
 import redis
 from harness import Cluster, Daemon, GuestClient, wait_until
 from harness.intruder import etcdctl, put
+from test_known_defects import known_defect, promise
 
 from .network import HUB, Network, why_unavailable
 from .rig import MEMBERS, EtcdTrio
@@ -23,6 +24,7 @@ class Machine(Daemon):
     """An agent of host `a`, which sees no other machine's processes, locks or addresses."""
 
     def __init__(self, cluster, network, name, stack):
+        self.network = network
         directory = cluster.directory / name
         holder = Daemon([*network.nodes[name].prefix, *APART, "sleep", "600"], directory / "init")
         stack.callback(holder.close)
@@ -146,3 +148,40 @@ def test_a_successor_keeps_the_name_when_etcd_forgets_it(fleet):
         assert put(cluster, key, value, identity="operator")
     assert second.joins()
     assert cluster.vms()["vm"]["pid"] == before["pid"] and serves(before)
+
+
+def test_a_successor_whose_agent_is_down_during_a_restore_keeps_the_name(fleet):
+    cluster, first, second = fleet
+    assert first.joins()
+    create(cluster, "old")
+    snapshot = cluster.snapshot()
+    first.stop()
+    cluster.cli("host", "delete", "a", "--force")
+    assert second.joins()
+    cluster.cli("host", "uncordon", "a")
+    create(cluster, "fresh")
+    second.stop()
+
+    for member in cluster.etcd.members:
+        member.kill()
+    for member in cluster.etcd.members:
+        member.take_snapshot_back(snapshot)
+    cluster.etcd.start()
+    assert second.joins()
+    assert cluster.vms()["fresh"]["state"] == "running"
+
+
+@known_defect("it looks just like the host after a power cut")
+def test_a_clone_with_the_same_address_leaves_the_name_to_a_stopped_agent(fleet):
+    cluster, first, clone = fleet
+    assert first.joins()
+    vm = create(cluster, "vm")
+    first.stop()
+    ip = clone.network.ip["m1"]
+    # The address is on a network of its own, so its calls leave from another.
+    own = ["link add own up type veth peer name far", f"address add {ip}/32 dev own"]
+    clone.network.nodes["m2"].run("ip -batch -", own)
+    clone.command[clone.command.index("--listen") + 1] = f"{ip}:7400"
+    joined = clone.joins()
+    assert serves(vm)
+    promise(not joined, "the clone has the name, and the VM is called lost while it serves")

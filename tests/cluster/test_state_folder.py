@@ -46,6 +46,18 @@ def test_a_host_is_renamed_only_once_its_vms_have_left(cluster, folder):
     cluster.add_host("oslo")
 
 
+def test_a_machine_with_vms_under_two_names_is_not_called_empty(cluster):
+    a, b, _ = cluster.add_hosts("a", "b", "c")
+    for host in (a, b):
+        create(cluster, host.name)
+        host.kill_agent(signal.SIGTERM)
+    b.command[b.command.index("--state-dir") + 1] = a.state_dir
+    b.start()
+    drain = cluster.cli.run("drain", "b", "--to", "c", expect=None)
+    assert drain.returncode != 0 and "belongs to host 'a'" in drain.stdout.decode() + drain.stderr
+    assert cluster.vms()["on-b"]["host"] == "c"
+
+
 def test_a_second_agent_is_refused_the_folder(cluster):
     a = cluster.add_host("a")
     link(cluster, "b/state", a.state_dir)

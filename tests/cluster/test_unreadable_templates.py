@@ -29,6 +29,8 @@ def test_it_is_guarded_and_comes_back_by_itself(cluster, host, image, trouble):
     assert "cannot be read" in listed["problem"] and not listed["on_disk"]
     delete = ("template", "delete", "web", "--host", "a")
     assert "last copy" in cluster.cli.error(*delete, expect=FAILED)
+    assert cluster.cli("drain", "a", expect=FAILED)["unsaved_templates"] == ["web"]
+    cluster.cli("host", "uncordon", "a")
     figures = (cluster, "/caravan/hosts/a/figures", "api.Host")
     wait_until(lambda: "unreadable" in record_at(*figures), "the host to say so")
     host.kill_agent(signal.SIGTERM)

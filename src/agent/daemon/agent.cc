@@ -378,7 +378,8 @@ Status run_agent(const AgentOptions& options) {
             options.labels,
             guest_log(options),
             options.security,
-            &unmade};
+            &unmade,
+            [&] { return state_folder.check_alone(); }};
   if (!self.ok()) give_up_name(host, self.status());
   serve(options, host, ports, guest_ports, orphans, events, notices, uptime, endings);
 }

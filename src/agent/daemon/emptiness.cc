@@ -7,11 +7,10 @@ namespace {
 
 // A damaged file is no copy, and has left the registry. One that cannot be read may be the last.
 bool is_at_risk(Host& host, TemplateExchange& exchange, const api::Template& copy) {
-  if (copy.on_disk() || (!copy.held() && copy.problem().empty())) return false;
+  if (copy.on_disk() || !(copy.held() || copy.unreadable())) return false;
   const Result<std::vector<HostEntry>> holders = host.registry.holders_of(copy.name());
   if (!holders.ok()) return true;
   const auto is_this = [&](const HostEntry& holder) { return holder.record.name() == host.name(); };
-  if (!copy.held() && std::ranges::none_of(*holders, is_this)) return false;
   records::Template record;
   record.set_name(copy.name());
   record.set_digest(copy.digest());

@@ -199,8 +199,11 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
 }
 
 grpc::Status Service::CheckEmpty(Context* context, const api::Empty*, api::Emptiness* reply) {
-  return serve(context, reply,
-               [&] { return check_empty(*host_, *migrations_, *templates_, *exchange_); });
+  return serve(context, reply, [&]() -> Result<api::Emptiness> {
+    if (const Status alone = host_->check_alone(); !alone.ok())
+      return Status(Code::kFailedPrecondition, alone.message());
+    return check_empty(*host_, *migrations_, *templates_, *exchange_);
+  });
 }
 
 grpc::Status Service::ExpectRestart(Context* context, const api::RestartExpectation* request,

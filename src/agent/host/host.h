@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -30,6 +31,8 @@ struct Host {
   const std::filesystem::path guest_log;
   const Security security;
   Folder* const unmade = nullptr;  // For the notes of unmade_vms.h, if it keeps any.
+  // Fails if another host uses the state folder. Call it without the lock.
+  const std::function<Status()> check_alone = ok;
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
   bool stopping GUARDED_BY(host_lock) = false;  // The agent would not see anything new through.

@@ -1,0 +1,120 @@
+"""For a VM's clients, the API, the metrics and the page."""
+
+import importlib
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+
+import grpc
+from lab import BIN, SOURCE, Lab, resp, wait
+
+TWO = {"a": "256MiB", "b": "256MiB"}
+QUIET = ("--private-fraction", 0.25, "--writes-per-s", 1, "--reads-per-s", 1)
+
+
+def with_http(memory):
+    return Lab(
+        memory, flags={host: ["--http", f"10.241.0.{i + 2}:7480"] for i, host in enumerate(memory)}
+    )
+
+
+def make_vms(lab, *names, size="64MiB", host="a"):
+    """Returns the address of the first."""
+    lab.cli("template", "create", "t", "--host", host, "--size", size)
+    for name in names:
+        lab.cli("vm", "create", name, "--host", host, "--template", "t", *QUIET)
+    return lab.vms()[names[0]]["address"]
+
+
+def lend(lab, home):
+    """Begins a slow post-copy from a to b. Returns its id, and the address at which the VM runs
+    on loan."""
+    id = lab.begin("drain", "a", "--to", "b", "--mode", "postcopy", "--bandwidth", "10mbit")
+    moved = wait(
+        lambda: (reply := resp(home, "PING", timeout=10)).startswith(b"-MOVED") and reply, 20, 0.05
+    )
+    assert moved, "the VM was not lent"
+    away = moved.split()[2].decode()
+    assert wait(
+        lambda: resp(away, "PING", timeout=10) == b"+PONG", 10
+    ), "the lent VM does not answer"
+    return id, away
+
+
+def follow(address, *words):
+    for _ in range(8):
+        if not (reply := resp(address, *words, timeout=10)).startswith(b"-MOVED"):
+            return reply.rstrip(b"\0").decode("latin-1")
+        address = reply.split()[2].decode()
+    raise AssertionError("too many redirections")
+
+
+def http(ip, path, timeout=10):
+    """Returns the status and the text."""
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            f"http://{ip}:7480{path}", timeout=timeout
+        ) as reply:
+            return reply.status, reply.read().decode(errors="surrogateescape")
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode(errors="replace")
+    except OSError as error:
+        return 0, repr(error)
+
+
+def metrics(ip):
+    status, text = http(ip, "/metrics")
+    return (
+        {
+            line.rsplit(" ", 1)[0]: float(line.rsplit(" ", 1)[1])
+            for line in text.split("\n")
+            if line.startswith("caravan_")
+        }
+        if status == 200
+        else {}
+    )
+
+
+def start_web(lab, *flags):
+    subprocess.Popen(
+        [BIN, *map(str, flags), "web", "--listen", f"{lab.ip['ctl']}:7480"],
+        stdout=open(lab.dir / "web.log", "a"),
+        stderr=subprocess.STDOUT,
+    )
+    assert wait(lambda: http(lab.ip["ctl"], "/")[0] == 200, 15), "caravan web did not start"
+    return lab.ip["ctl"]
+
+
+def api(lab, host, folder=None, role="operator"):
+    """Returns the modules of model.proto and agent.proto, and a stub for the host's agent."""
+    if "agent_pb2" not in sys.modules:
+        subprocess.run(
+            [
+                sys.executable,
+                "-m",
+                "grpc_tools.protoc",
+                f"-I{SOURCE}/proto",
+                f"--python_out={lab.dir}",
+                f"--grpc_python_out={lab.dir}",
+                "model.proto",
+                "agent.proto",
+            ],
+            check=True,
+        )
+        sys.path.insert(0, str(lab.dir))
+    model, messages, services = (
+        importlib.import_module(name) for name in ("model_pb2", "agent_pb2", "agent_pb2_grpc")
+    )
+    files = [
+        ((folder or lab.dir / "certs") / name).read_bytes()
+        for name in ("ca.crt", f"{role}.key", f"{role}.crt")
+    ]
+    channel = grpc.secure_channel(
+        f"{lab.ip[host]}:7400",
+        grpc.ssl_channel_credentials(*files),
+        [("grpc.ssl_target_name_override", host), ("grpc.enable_http_proxy", 0)],
+    )
+    stub = services.AgentStub(channel)
+    stub.channel = channel
+    return model, messages, stub

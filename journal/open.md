@@ -2,15 +2,92 @@
 
 ## Defects
 
-Each of these breaks a [promise](../docs/promises.md), and the worst come first. A test that is named here shows the defect and is expected to fail, so it tells whoever mends the defect to change it.
-Those whose names begin with `test_` are in `tests/cluster`, and the others in `tests/sim` or `tests/outcomes`.
+Each of these breaks a [promise](../docs/promises.md) or a guide, and the worst come first. A test that is named here shows the defect and is expected to fail, so it tells whoever mends the defect to change it.
+A name with hyphens is a script in `tests/cluster/defects`, whose first lines give the steps. The causes of those come from reading 0.1.0, and were not traced again.
 
-### Something can be lost, run twice, or done against an order
+### Something can be lost, or an old disk is believed
 
-1. **A QEMU guest whose process dies on the source after a winning request for `abort` has left is lost,** although the destination had a whole copy.
-   That cannot be told from a death just after the abort ([lending-real-guests.md](lending-real-guests.md)).
-1. **Members that all start with old or empty disks answer from those** until an agent calls that knows better ([generations.md](generations.md)). The README names its test.
-1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name. The README names its test.
+1. **Members that all start with old or empty disks answer from those,** if every host that knows better is silent for the 3 s of the roll call ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)): `KnownDefect.MembersWithOldDisksAwaitAHostThatMissedTheRollCall`.
+1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
+1. **A listed member that is reinstalled with only itself in `--members` answers commands as an empty fleet.** A command does not ask whose cluster has answered: `stray-etcd-member-answers-for-the-fleet`. In 0.1.0 agents stayed with such a member too, which was not checked again.
+1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). It has no test.
+1. **VMs that 0.1.0 started keep its bugs of order until they move,** since their processes run its program. It has no test.
+1. **While a host's agent is stopped, a clone with its address on another network gets its name.** It looks like the host after a power cut ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). It has no test.
+
+### A revocation or a role does not hold
+
+1. **A revocation in an older copy of the authority's folder goes by what that copy knows.** Without the registry it misses a name's newest certificate: `revocation-in-an-older-copy-misses-the-newest-certificate`. It neither asks nor names a host that has got a new key: `older-copy-of-the-folder-hides-a-host-from-a-revocation`.
+1. **A viewer's `vm pagemap` ends an operator's dry run of over 10 s,** since it goes through `after_dry_runs`: `viewer-ends-an-operators-dry-run`.
+1. **`TakeRevocations` records no event:** `revocation-through-the-api-leaves-no-event`.
+
+### An order acts twice, late, or against what was said
+
+1. **An order whose reply is lost is written again,** and can undo a later one, because the repeat is taken for a lost race: `one-label-or-rule-order-takes-effect-twice`, `one-fleet-retry-runs-the-hook-twice`.
+1. **An order that fails for the registry's silence does not say that it may have acted:** `failed-uncordon-takes-effect`. Nothing finishes such a revival, so its VM runs nowhere: `failed-revival-stops-the-running-vm`.
+1. **A VM that is deleted by force serves on while its migration is paused,** if the command cannot reach the source. Nothing ends that migration: `deleted-vm-serves-on-while-it-migrates`.
+1. **A cancelled roll's drain commits** if its source stands still for some seconds: `cancelled-rolls-drain-commits-afterwards`. It also does if nobody reads the runner's output, and `fleet cancel` then hangs: `unread-runner-log-defeats-fleet-cancel`.
+1. **`fleet cancel` aborts every open migration from the host,** an operator's own included: `fleet-cancel-aborts-anothers-migration`.
+1. **A pause that was cancelled during a dry run lands after a later resume,** since `after_dry_runs` goes on trying it: `cancelled-pause-lands-after-a-confirmed-resume`.
+1. **A restore puts a running VM in quarantine,** if the snapshot has the record that `host delete --force` made up for it. `vm revive` runs it again: `restored-record-of-a-host-deletion-hides-a-running-vm`.
+1. **A state folder from a backup brings a deleted template back:** `old-state-folder-brings-a-deleted-template-back`.
+
+### A report is untrue
+
+1. **A drain's `lost_vms` names VMs that are not lost.** It keeps unknown ones that have a migration: `drain-calls-revivable-vms-lost`. It reads the registry before it asks the agent: `drain-calls-a-vm-lost-that-another-has-just-moved`.
+1. **`host delete --force` counts every copy in quarantine as a loss,** even of a VM that runs elsewhere: `host-delete-calls-a-running-vm-lost`.
+1. **A restore during a later round of `--commit each` drops the VMs that had moved from `committed_vms`:** `Restore.InALaterRoundLeavesTheVmsThatHadMovedInTheReport`.
+1. **A host's older report can land last,** so that `vm list --published` calls a running VM paused: `late-write-lists-a-running-vm-as-paused`.
+1. **A VM that no host has stays `unknown`** while another of its group is in quarantine: `vm-with-no-copy-stays-unknown-beside-a-quarantine`.
+1. **A cordoned host is `ready` on its own page and in `GetHost`,** which never sets the state: `cordoned-host-is-ready-on-its-own-page`.
+1. **An agent that restarts without the registry has no metrics:** `agent-that-restarts-without-etcd-has-no-metrics`.
+1. **VMs whose lease has ended are counted as running on loan:** `stopped-vms-are-counted-as-running-on-loan`.
+1. **A figure or an error is kept for many times as long as it took,** with no limit: `short-freeze-keeps-the-metrics-stale-for-minutes`, `events-page-blames-etcd-long-after-it-is-back`.
+1. **A refused `vm create` counts the refused VM in what the host uses:** `half-empty-host-says-that-it-is-full`.
+1. **A slow upload of a template is taken for a dead agent,** because the ping waits behind it: `slow-upload-is-taken-for-a-dead-agent`.
+
+### A roll loses track
+
+1. **A roll's notes of which VMs were put together go stale,** since they go by counts and names, one to a host, and are made before the drain.
+   It skips or fails a refill: `deleted-vm-makes-a-roll-skip-its-refill`, `second-doubling-on-one-host-is-never-undone`, `dead-vm-keeps-a-roll-from-ever-refilling`.
+   It moves the wrong VM: `refill-takes-a-namesake-from-another-site`. It misreports them: `roll-says-that-vms-which-never-moved-are-doubled-up`, `cancelled-roll-does-not-name-the-vms-it-doubled-up`.
+1. **A roll's plan overlooks a refill's memory and an operator's cordon:** `dry-run-promises-a-refill-that-cannot-fit`, `cordoned-host-uses-up-the-rolls-only-spare`.
+1. **A roll never splits a host's VMs,** so it services none of three hosts that are 60% full: `roll-without-a-spare`.
+1. **A roll waits for an open migration with no limit:** `roll-waits-for-ever-beside-a-quarantine`, `roll-waits-for-ever-for-a-dead-destination`.
+1. **A roll fails a sound host.** It takes the registry's silence for the agent's: `etcd-outage-fails-a-host-that-never-left`. It takes a deletion for a loss: `roll-fails-a-host-for-a-template-that-was-deleted-on-purpose`.
+1. **A roll's late drain leaves a cordon in the operator's name:** `roll-leaves-its-own-cordon-as-an-operators`.
+1. **`fleet retry` upsets a roll's counts.** The host no longer counts as unavailable: `retried-host-stops-counting`. The resume forgives no failure: `resume-after-a-retry-halts-at-once`.
+1. **`fleet retry` searches only each site's latest roll:** `fleet-retry-misses-the-roll-of-its-host`.
+
+### A command hangs, or an agent ends or cannot start
+
+1. **One failed system call is fatal.** It ends the agent, keeps its unit from starting it, closes its HTTP port, or aborts a command:
+   `refused-epoll-watch-aborts-the-agent`, `read-error-at-start-keeps-the-agent-down`, `one-accept-error-closes-the-http-port`, `command-aborts-in-a-deleted-folder`.
+1. **With `--store-file`, the stopped process of a drained VM keeps every new agent out,** since it holds the file: `stopped-process-of-a-drained-vm-keeps-every-agent-out`.
+1. **An agent that started on an empty registry can take itself for replaced at a restore,** and exit. Its unit starts another: `KnownDefect.AnAgentThatStartedOnAnEmptyRegistryOutlivesARestore`.
+1. **`vm create` waits for a new process that is stopped,** for over 50 s: `stuck-creation-hangs-its-command`.
+1. **`vm dump` waits a minute for a VM in quarantine,** as if that were a brief stop: `dump-of-a-quarantined-vm-hangs`.
+1. **Agents join late after the registry's name has come back to DNS,** since gRPC's resolver has its own back-off: `agent-sleeps-on-after-dns-returns`.
+1. **One damaged rule stops `rule list`.** The code still reads so. It has no test, since its script wrote to etcd directly.
+
+### Work on certificates shuts their owners out
+
+1. **`certs issue` writes the key first,** so on a full disk it destroys the working one: `failed-certs-issue-destroys-the-working-key`.
+1. **`certs renew` chooses its certificates before it takes the folder's lock:** `renewal-overwrites-a-certificate-that-was-just-issued`.
+1. **An agent takes a renewal that is not yet valid,** and keeps it since it ends last: `renewal-from-a-fast-clock-shuts-a-host-out`.
+1. **A list of revocations of over 1 MiB is written whole, and read cut short:** `long-revocation-list-ruins-the-authoritys-folder`.
+
+### A drain ends that should go on
+
+1. **A drain keeps choosing a neighbour that cannot take the VMs,** beside one that can. That neighbour has a wrong MTU, lacks the guest's program, or has just refused:
+   `drain-never-tries-the-neighbour-that-it-can-reach`, `host-that-can-start-no-vm-is-ready-and-draws-every-drain`, `neighbour-that-refuses-hides-every-split`.
+1. **Placement does not count the frames that would give way,** as admission does: `group-without-a-link-does-not-give-way-to-a-plain-drain`.
+1. **A drain that starts during a cut is refused after 3 s,** whatever `--resume-within` says: `short-cut-at-the-start-refuses-a-drain`.
+1. **A dead VM of a `--stay` rule keeps its host from a drain.** Rules count it, and `--except` does not take it: `dead-pinned-vm-keeps-its-host-from-a-drain`.
+1. **`drain --split` cordons at the wrong time:** `split-drains-a-host-without-cordoning-it`, `refused-split-leaves-its-host-cordoned`.
+1. **120 migrations at once lose links on a busy machine,** in spite of [their one pool](bug-many-migrations-abort.md): `many-migrations-at-once-lose-their-links`.
+   In four runs on six shared processors, at loads of 57 to 316, they lost 368, 42, 3 and 5 links. In the first, 76 aborted. In the next two, one and three commands exited with 1, for a cause that we did not find. Every VM ran on. No run had a quiet machine.
+1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
+   ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
 
 ### A VM is silent for too long, or a group is parted
 
@@ -21,30 +98,29 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **Without an agent, a write to a page that was once shared waits, although it needs no frame.** Nothing lifts the page's protection when the others have gone
    ([bug-own-page-needs-an-agent.md](bug-own-page-needs-an-agent.md)). The test is `KnownDefect.AGuestWritesItsOwnPageWithoutAnAgentOnceItsCloneIsGone`.
 1. **Behind a deep queue on a short path, a lent VM's client waits for over 1 s,** against P4. For a write whose checkpoint has been sent, the only other choice is to break the request. Other requests could be sent home sooner
-   ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The test is `HeldReplyAtEachPhase.KeepsNoClientWaitingForOverASecond`.
+   ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The test is `HeldReplyAtEachPhase.KeepsNoClientWaitingForOverASecond`. It also expects a wait of over 1.5 s in some phases, which is more than one round trip explains.
 1. **A cut just after a slow start keeps a VM silent for up to 1.6 s on a short path,** against P4. The source waits out a lease that it granted while every round trip had been long
    ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `KnownDefect.AGuestIsHomeWithinASecondOfACutThatFollowsASlowStart`.
 1. **A queue that holds every answer up for longer than a lease, or makes a round trip of over 3 s, breaks requests,** against P4. Reads and idle connections are closed too, though they could be sent home
-   ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The tests are `HeldReply.KeepsItsConnectionBehindQueuesOfSeconds` and the one that follows it.
-1. **A VM was once silent for 1.49 s,** against P4, in seed 338909008 of the saved check. It had been handed over without a loan, the source had just lost etcd, and the destination's agent then stood still for 0.3 s.
-   By the log it waited for etcd. We have not replayed it, and do not know whether 0.1.0 does the same.
-
-### A drain ends that should go on
-
-1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
-   ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
+   ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The tests are `HeldReply.KeepsItsConnectionBehindQueuesOfSeconds` and the one that follows it, and `deep-queue-breaks-a-lent-vms-requests`.
 
 ### An agent or a host is burdened
 
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
-   The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
+   The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.
 
-### A report is untrue
+## No longer shown, but not known to be mended
 
-1. **A local drain's source that is wiped before its destination has reported has its VMs listed as `lost`.** An arbiter's file that is rolled back below the file system is not known to be old ([local.md](local.md)).
-   A plain `host delete` accepts a silent destination that runs such VMs, and a wiped destination's agent answers nothing without a member. None of these has a test.
-1. **By reading, a second `caravan join` can return an expired certificate as a success.** It also resets the mode of `agent.toml`. A drainer can run `drain --prepare` and `token list`, which its role does not name.
-1. **After the members have started empty, `drain --to` says that a host does not exist until it has rejoined.** It has no test.
+Each had a script that failed on 0.1.0 and now passes. A change can make a timed fault miss, so their causes may remain. We did not trace why they pass.
+
+- After 8 s without the registry, a standby took a roll from its live runner.
+- A roll's dry run never ended on a machine that lacked the time zone of its window.
+- `drain --split` parted a VM from its clone, though a split that kept them together fitted.
+- With `--store-file`, a full disk hid free frames, and an agent could not restart straight after its drain.
+- A new agent could not adopt 220 VMs under the limit of open files that the old one had.
+- Two hosts whose clocks were 40 days ahead erased the fleet's events.
+- An unreadable list of revocations was taken as empty, with no warning.
+- After a restore, a deleted namesake blocked a revival. The revival is still refused at first, but the plain `vm delete` that it asks for now works.
 
 ## Seen before, and not since
 
@@ -56,69 +132,58 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
 - At 411e67d, seeds 710013160 and 710003581 failed, and so did 740000212 with `--random-planner`. They pass at ae5605b, and we did not trace them.
 - The [work that was taken out](refused-work.md) saw a link given up with no fault, in seed 720090446 with `--random-planner`, and did not look into it.
 
+Seeds 940232673, 940236586, 940349862, 940353703 and 940352676 failed on P10 or `stall_ms` in 0.1.0, which we took for the judge's errors ([checks.md](checks.md)). They were not run again.
+
 Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. The likeliest cause was [a thousand VMs of another cluster](bug-agent-slow-beside-a-namesake.md), and [a stuck process](bug-agent-waited-for-a-stranger.md) could do it too. Both have been mended, but we have not repeated the freeze.
 
-Testers had these leads from reading the code. Nobody has reproduced them, so they have no tests.
+These are leads from reading 0.1.0. Nobody has reproduced them, or checked them against the registry.
 
-- A host publishes a new quarantine within 10 s. If its agent ends sooner, `host delete` may not name that copy.
-- `vm label` and `rule create` may take effect twice if etcd's reply is lost, as [an uncordon did](bug-uncordon-took-effect-twice.md).
-- A migration that begins while its agent is stopping may leave its VMs lent until the next agent starts.
-- After a restore of etcd, a VM that was revived and then moved since the snapshot may be listed as `lost` until its host rejoins.
+- A process that stood still may blame etcd, with the answer unread ([bug-own-standstill-blamed-on-etcd.md](bug-own-standstill-blamed-on-etcd.md)).
+- A VM may run twice if a host loses its state folder and a forger spoils the hosts' addresses.
+- A command may go ahead although an agent could not be asked, or an older revival may outrank a newer one after a restore.
+- At 8,000 hosts etcd's quota may fill, and `vm revive` may nearly always meet a silent host and refuse.
 
-## Not yet built
+## Left alone
 
-- A local drain sends again the frames of the drain that was cancelled for it, ignores priorities, and does not check the host's last copies of templates. The registry lists it and its cordon only once its source is back.
-  Local moves are in the exploration, but not in the simulator. The drainer role cannot order one.
-- People's and etcd's certificates are renewed only by `caravan certs renew`. `certs list` shows a host that members have renewed as due or expired. `join` has not started a unit under real systemd.
-- A timeline is lost if the source's agent dies before the migration ends. The page has been timed at 10,000 hosts only with a generated answer.
-- `migration watch` of a save that has just ended can say that there is no such save, if the agent's event is late.
-- Five of the six [mismatches with the manuals](reading-the-manuals.md) are open.
-- Operators' transactions carry no generation. A host's certificate that is unused in a generation can begin one recovery.
-- `template prune --force` reads every VM from etcd, and `migration list` every claim. With rules, a site of over 64 hosts reads all labelled VMs. A split that is tried again does not avoid a destination that failed it.
-- A drain makes about 14 serial round trips to the registry, where the goal is 8.
-- A frozen neighbour delays a deadline's start by 1.5 s. By reading, its plan does not ask which neighbours can run a QEMU guest.
-- The event `Forgotten` is not in the exploration. After a restore, the simulator no longer judges P4's times or P9's reports. The tombstone of a VM that died with its host stays for good.
-- At 10,000 hosts, a restart of every agent, a roll, a commit's p99, `host list`, the page and a placed drain miss their goals. Events from afar were not measured, and clients' writes were not checked at that size ([ten-thousand-hosts.md](ten-thousand-hosts.md)).
-- A prepared copy is sent whole again after either agent restarts, and never moves to another neighbour by itself. Disks wait in the neighbour's memory, and their bases are not copied ahead. A roll prepares only on a spare that it will not service.
-  The simulator judges the drain that finishes a copy, but not the copy's own reports, and aims no faults at its link's messages ([prepared-copy.md](prepared-copy.md)).
-- A save resumes as a whole, and ignores priority under `--deadline`. Saves are not in a plain `migration list`. See [saves.md](saves.md).
-- Clones do not share their overlays. An overlay whose audit takes over a minute is given up for want of headway; the largest tried is 802 MiB ([moving-disks.md](moving-disks.md)).
-- No test shows any more that `host delete --force` ends a VM that had moved there unknown to etcd, and `Commit.AGuestThatWasDeletedByForce…` covers one order of two.
+These were noted while the registry was built. They have no tests, and were not checked again.
+
+- If the agents of 10,000 hosts restart at once while a member is dead, they overload the registry for over a minute and a half. With 1,000 drains at once, live hosts may be called `unreachable` ([ten-thousand-hosts.md](ten-thousand-hosts.md)).
 - A host that dies together with the member that hears it is given up after 8 to 10 s, and not 5.
-- A host that is killed just after `vm revive` of a VM with a disk puts it in quarantine again, and blames a migration. A base disk that nothing uses may stay after a deleted host has returned.
-  The real guests' `strike_at` skips its test if the point is never reached.
-- A host that misses a `template pick` lists its old bytes as held until it next uses the name. After a split that failed halfway, `fleet status` names all of the host's VMs as put with others.
-  `migrate --label` exits with 2, and not 1, if one of its VMs arrives elsewhere just as it starts.
-- With a deadline, only the wave whose turn it is gets slowed. Forks that reach one host in separate migrations share only their template ([deadline.md](deadline.md)).
-- QEMU guests' checkpoints go as whole pages, with no read set. The merger passes those guests over. The tests from inside a sealed QEMU, and `bench/qemu`, are in 09f7980 only.
-- Forty QEMU guests have been timed only on an overloaded machine. One is unlisted while its `--init` runs. A silent boot takes five minutes to fail, or twenty for an image. Power cuts of a disk are only modelled.
+- After the members have started empty, `drain --to` says that a host does not exist until it has rejoined.
+- Operators' transactions carry no generation. A host's certificate that is unused in a generation can begin one recovery.
 - A host can reserve the free ports of any address that it registers as its own, and can fill etcd in some hours.
-- Frames that checkpoints bring home lie outside their VM's extent, so a VM that returns from a loan needs more page tables.
-- An agent at rest has 91 threads on 32 processors. Each new agent tells `vm-lost` again until the VM is deleted.
-- The units have run under systemd once, by `tests/shutdown/run`. Nothing has run on Linux 6.1.
-- At a load of 80 to 170, 120 migrations at once all committed, but lost 6 to 263 links on the way.
 - Nothing stops a bare etcd that somebody starts on a member's folder after the upgrade, and any certificate can write through it.
-- `snapshot --data-dir` needs room for a copy, and by reading stops without a warning at a damaged record of the log's last file. A `.vouched` file that was not needed counts at a later start.
+- `snapshot --data-dir` needs room for a copy, and by reading stops without a warning at a damaged record of the log's last file.
+- The entries of a host's first memo, and of new folders for certificates and a member's data, are not synced ([reading-the-manuals.md](reading-the-manuals.md)).
+- A host that misses a `template pick` lists its old bytes as held until it next uses the name.
 - A host's call of over 2 MiB is refused with a reason that is not the cause. No agent has been seen to send one.
-- Some fields are no longer read: `Hello`'s for comparisons, the offer's secret, and `Revocations::revoked_by_unix_ms`.
-- The members' guard is tested by tables, by seeds of its own and with real processes, but is not in the simulator.
+- The tombstone of a VM that died with its host stays for good, and each new agent tells `vm-lost` again until the VM is deleted.
+- Frames that checkpoints bring home lie outside their VM's extent, so a VM that returns from a loan needs more page tables.
+- `template prune --force` reads every VM from etcd, and `migration list` every claim. A drain makes about 14 serial round trips to the registry, where the goal is 8.
 
 ## Limits
 
-These are how Caravan is, and could be better. Each line of the next four sections was held against the promises, and says why it breaks none.
+These are how Caravan is, and could be better.
 
 ### The commit
 
 - Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word. It may have acknowledged writes by then, so only an operator can choose the older copy.
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy. That source needs the record to settle its own copies if it returns, and `host delete --force` closes it if it does not.
 - `quarantined_vms` does not name the destination's quarantined copies. The reason and `host show` do. The field is [documented](../docs/api.md) as the source's.
-- After `vm revive --force` past a host that was only frozen, both copies run until that host's agent next reaches etcd. With `--force` the operator has said that the host is gone, and nothing can stop a host that nobody reaches.
+- After `vm revive --force` past a host that was only frozen, both copies run until that host's agent next reaches etcd or a host that knows of the other copy ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). With `--force` the operator has said that the host is gone, and nothing can stop a host that nobody reaches.
 - A destination that cannot reach etcd does not learn that a round was aborted, so that round's guests cannot go again until it can. They run at home meanwhile, and the drain could not commit without etcd anyway.
 - The answer to an offer has a minute in all, and so has the survey of any one VM. P10 says so.
 - A process that is stopped on the destination just after its last answer is committed ([bug-parted-at-the-list.md](bug-parted-at-the-list.md)). That cannot be told from one that is stopped just after the commit, when the VM is a resident there.
 - If etcd comes back just as a drain is aborted, the cordon may appear a moment after the news ([bug-abort-waits-for-etcd.md](bug-abort-waits-for-etcd.md)). Only exit code 0 promises a cordon, and only a refusal promises none.
 - The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in
   `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them. This concerns how the code reads, and not what it does.
+
+### The registry and the package
+
+- A restore undoes the rules, labels, cordons, deletions and reserved ports that came after its snapshot. It is announced as a recovery, and [the guide](../docs/etcd.md#after-etcd-has-lost-data) says what to repeat.
+- Damage under a running member can show for up to five minutes, and a lone member has nobody to ask ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)).
+- `host delete` cannot name a copy that a host put in quarantine while it was cut off, if it never reaches the registry again.
+- Packages of two commits between releases have one version, so `apt-get install` may take the later one for installed.
 
 ### Rolls and rules
 
@@ -136,7 +201,6 @@ These are how Caravan is, and could be better. Each line of the next four sectio
 - An order whose answer is lost may have been carried out ([bug-lost-answers.md](bug-lost-answers.md)). No protocol can tell while the other end is silent, and the error says what is known.
 - After a cut that outlasts its lease, a host is `unreachable` for up to a second more ([bug-unreachable-after-a-cut.md](bug-unreachable-after-a-cut.md)). That is true of what etcd has heard, and published figures may be 10 s old.
 - An agent that has lost its token in both places, and has another folder, address and etcd as well, does not find its VMs ([bug-host-mistaken-for-empty.md](bug-host-mistaken-for-empty.md#with-another-state-folder)). By every sign it is a host of another cluster, which must not take them.
-- `CreateTemplate` ignores pieces beyond the pages that were announced. The template is what was announced, and its digest is returned.
 - A deleted host keeps its certificate, its reserved ports and its claims on old migrations. It needs them if it returns, and `certs revoke` is the command that shuts it out.
 - Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then. Both hosts do have a copy, and neither may be called empty.
 
@@ -154,17 +218,7 @@ These are how Caravan is, and could be better. Each line of the next four sectio
 
 ## Speed
 
-These goals are missed or unmeasured. Each entry says what is left.
-
-- A fast link takes 2.3 times as long as the bare loop, and `dense` three times or more. Processor time is the limit. Stalls on fast links are longer than in 0.1.0; they come with loans, for a cause that we did not find ([dense.md](dense.md)).
-- On a very busy destination each huge page takes milliseconds. 99de626b makes them in batches, and is not merged ([dense.md](dense.md)).
-- A crowd misses its time and its stall, and starting its processes is quadratic ([crowd.md](crowd.md)).
-- The planner has no fewer constants. On a starved machine pre-copy can beat the default on a crowd. Range seed 110 once overstated a stall, for a cause that we did not find ([planner.md](planner.md)).
-- A split page is sent whole ([differences.md](differences.md)).
-- The template commands, `vm dump` and memory's return miss their goals ([template-speed.md](template-speed.md)).
-- A copy that is prepared within 350 Mbit/s leaves 0.18 of the floor, where the goal is 0.045. A resume missed its goal on a busy machine. Neither has run above 1/16.
-
-The rest of this section was measured before the fixes that followed 411e67d.
+These were measured before the fixes that followed 411e67d.
 
 ### A thousand hosts
 
@@ -203,6 +257,7 @@ The rest of this section was measured before the fixes that followed 411e67d.
 
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
+- The event `Forgotten` is not in the exploration.
 - Fetching a template is not in the simulation, and no fuzzer plays a hostile holder. Real processes test a holder that dies or has wrong bytes, and a hostile fetcher.
 - The simulated wire has neither acknowledgements nor TCP's back-off.
 - Only 197 fresh draws from the range have run on the mended code, and not 3,000. CI has seeds 1 to 30, and a few that once showed a wrong or long stall. The other causes of failure have scripted tests.

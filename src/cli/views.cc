@@ -120,6 +120,7 @@ std::string format_details(const api::Vm& vm) {
       {"host", vm.host()},
       {"state", enum_name(vm.state())},
       {"size", fmt::format("{} ({})", format_frames(vm.pages()), count_of(vm.pages(), "page"))}};
+  if (!vm.template_().empty()) rows.push_back({"template", vm.template_()});
   if (has_figures(vm)) {
     rows.insert(rows.end(), {{"address", vm.address()},
                              {"pid", to_string(vm.pid())},

@@ -60,6 +60,8 @@ struct Provenance {
   int64_t padding;
   FixedString<kMaxNameBytes> more_padding;
   FixedString<kMaxNameBytes> last_padding;
+  // What it, or the VM that it is a clone of, was made from, so that a lost VM can be made anew.
+  FixedString<kMaxNameBytes> template_name;
 };
 
 inline uint32_t route_of(const std::string& source, const std::string& destination) {

@@ -144,6 +144,7 @@ Status Destination::create_guests() {
     }
     enlist(*vm);
     (*vm)->provenance().secret = offered.secret();
+    (*vm)->provenance().template_name = known.template_name;
     (*vm)->set_paused(offered.paused());
   }
   borrower_.emplace(*this, *importer_);

@@ -29,6 +29,7 @@ class Destination final : public Participant, public Reclaimable {
       std::string name;
       VmId id;
       Epoch epoch;  // After the commit.
+      std::string template_name;
     };
 
     std::string id;

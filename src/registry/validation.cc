@@ -83,6 +83,7 @@ Status check_place(bool belongs, const std::string& name) {
 Status check_vm(const records::Vm& vm) {
   RETURN_IF_ERROR(check_name("VM", vm.name()));
   RETURN_IF_ERROR(check_name("host", vm.host()));
+  if (!vm.template_name().empty()) RETURN_IF_ERROR(check_name("template", vm.template_name()));
   return check_pages(vm.pages());
 }
 

@@ -47,6 +47,9 @@ def test_a_death_is_reported_unasked_until_the_vm_is_deleted(cluster, death):
     assert wait_until(told, "the event") == [("b", "VMs: heir")]
     wait_until(lambda: metrics(http)["vms_lost"] == 1, "the metric")
     assert b.show()["state"] == "ready" and b"1 VM lost" in cluster.cli.run("host", "list").stdout
-    assert sorted(vm["state"] for vm in cluster.vms().values()) == ["lost", "running"]
+    assert {(vm["state"], vm["template"]) for vm in cluster.vms().values()} == {
+        ("running", "web"),
+        ("lost", "web"),
+    }
     cluster.cli("vm", "delete", "heir")
     wait_until(lambda: b.show()["vms_lost"] == 0, "the loss to be forgotten")

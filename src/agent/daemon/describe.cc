@@ -18,6 +18,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   description.set_pid(vm.pid());
   description.set_steps(vm.execution().steps());
   description.set_pages(vm.memory().pages());
+  description.set_template_(vm.provenance().template_name.str());
   description.set_waiting_for_memory(vm.waiting_for_memory());
   if (!vm.alive() && vm.awaits_process) {
     description.set_state(api::Vm::UNKNOWN);

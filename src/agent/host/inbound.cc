@@ -153,7 +153,7 @@ Destination::Ticket Inbound::fetch_ticket() {
   }
   record_ = entry->record;
   for (const records::Vm& vm : record_->vms())
-    ticket.guests.push_back({vm.name(), VmId{vm.uid()}, Epoch{vm.epoch() + 1}});
+    ticket.guests.push_back({vm.name(), VmId{vm.uid()}, Epoch{vm.epoch() + 1}, vm.template_name()});
   return ticket;
 }
 

@@ -51,6 +51,7 @@ class VmBatch {
                      host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
                                               Epoch{1}, pages, guest.boot(), Standing::kCreating}));
     vm->activity = Activity::kCreating;
+    vm->provenance().template_name = template_name_;
     vms_.push_back(vm);
     for (uint32_t page = 0; page < pages; ++page) {
       if (page % kSliceEntries == 0) host_.lock.yield();
@@ -81,6 +82,7 @@ class VmBatch {
   Status fork_parent() REQUIRES(host_lock) {
     return with_vm_stopped(
         host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) REQUIRES(host_lock) {
+          template_name_ = parent.provenance().template_name.str();
           Instant lapses_at = prolong_stop(host_, parent);
           const auto renew = [&]() REQUIRES(host_lock) {
             if (host_.lock.now() >= lapses_at || !parent.stopped()) {
@@ -183,6 +185,7 @@ class VmBatch {
 
   Host& host_;
   const api::CreateVmsRequest& request_;
+  std::string template_name_ = request_.template_name();
   std::vector<std::shared_ptr<Vm>> vms_;
 };
 

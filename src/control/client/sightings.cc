@@ -15,6 +15,7 @@ api::Vm unseen(const records::Vm& record, api::Vm::State state, const std::strin
   vm.set_name(record.name());
   vm.set_host(record.host());
   vm.set_pages(record.pages());
+  vm.set_template_(record.template_name());
   vm.set_state(state);
   vm.set_note(note);
   return vm;

@@ -3,16 +3,30 @@
 ## Defects
 
 Each of these breaks a [promise](../docs/promises.md) or a guide, and the worst come first. A test that is named here shows the defect and is expected to fail, so it tells whoever mends the defect to change it.
-A name with hyphens is a script in `tests/cluster/defects`, whose first lines give the steps. The causes of those come from reading 0.1.0, and were not traced again.
+A name with hyphens is a script in `tests/cluster/defects`, whose first lines give the steps. Most of their causes come from reading 0.1.0, and were not traced again.
 
 ### Something can be lost, or an old disk is believed
 
+1. **A given-up pipeline can overwrite a later, acknowledged write, with no fault.** A delayed acknowledgement is taken for proof that its connection is still open: `delayed-ack-lets-a-given-up-pipeline-land-last`. These steps lose nothing in 0.1.0.
+   After a freeze, its late tail also overwrites a write whose client has stopped sending, since closed connections go by their last byte: `late-tail-of-a-pipeline-overwrites-a-half-closed-write`.
+1. **A renamed host is called empty beside its VMs,** if its state folder was once replaced by a copy. Their locks stay with the old folder: `renamed-host-with-a-moved-state-folder-is-called-empty`.
+1. **`examples/drain.py` says that a host may be switched off, without a cordon of its own:** `example-drain-exits-0-under-a-rolls-cordon`, `example-drain-exits-0-with-no-cordon`.
+1. **A reinstalled host keeps its records of templates that it lacks.** So it takes one while a roll holds it, and the roll loses the last copy: `held-host-takes-a-template-it-once-had`.
+   Its drain also fails for such a copy, which it does not in 0.1.0: `reinstalled-host-cannot-be-drained-for-a-template-it-lacks`.
+1. **A roll does not miss the last copy of an untagged template,** since it goes by names: `roll-loses-the-last-copy-of-a-disputed-template`.
+1. **`host delete` and `template delete` together remove a last copy,** which 0.1.0 refuses. The deletion's write has no condition on the other holder: `host-delete-races-template-delete`.
+1. **After a restore that forgets a forced revival, the current copy yields to the stale one,** if that one's host reaches the registry first: `comparison-stops-the-current-copy-after-a-restore`.
+1. **A damaged member is believed while the third is empty or down.** As leader it copies itself to the empty one, and the two outvote the sound one: `damaged-leader-outvotes-the-sound-member`. One unanswered comparison ends its dispute: `disputed-member-serves-after-one-silence`.
+1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). It has no test.
+1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). It has no test.
+1. **`--store-file` empties a foreign file that has a store's size and begins with zeros:** `store-file-erases-a-file-of-a-stores-size`.
+1. **An empty setting in `agent.toml` counts as none,** so the agent joins the default fleet. 0.1.0 refuses it: `empty-setting-leads-to-the-default-fleet`.
 1. **Members that all start with old or empty disks answer from those,** if every host that knows better is silent for the 3 s of the roll call ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)): `KnownDefect.MembersWithOldDisksAwaitAHostThatMissedTheRollCall`.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
 1. **A listed member that is reinstalled with only itself in `--members` answers commands as an empty fleet.** A command does not ask whose cluster has answered: `stray-etcd-member-answers-for-the-fleet`. In 0.1.0 agents stayed with such a member too, which was not checked again.
 1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). It has no test.
 1. **VMs that 0.1.0 started keep its bugs of order until they move,** since their processes run its program. It has no test.
-1. **While a host's agent is stopped, a clone with its address on another network gets its name.** It looks like the host after a power cut ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). It has no test.
+1. **While a host's agent is stopped, a clone with its address on another network gets its name.** It looks like the host after a power cut ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)): `test_a_clone_with_the_same_address_leaves_the_name_to_a_stopped_agent`.
 
 ### A revocation or a role does not hold
 
@@ -88,6 +102,13 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
    In four runs on six shared processors, at loads of 57 to 316, they lost 368, 42, 3 and 5 links. In the first, 76 aborted. In the next two, one and three commands exited with 1, for a cause that we did not find. Every VM ran on. No run had a quiet machine.
 1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
    ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
+
+### A client is stranded or held up
+
+1. **redis-py's cluster clients can fail at a move, some for good.** Redirections are counted for each request, over all clients: `second-cluster-client-is-stranded-by-a-move`, `asyncio-clients-with-equal-requests-fail-at-a-move`.
+   An asyncio client is left with only the old address: `idle-asyncio-client-is-stranded-by-a-move`. The first and the last pass on 0.1.0.
+1. **A recall closes a pipeline whose requests arrive one by one:** `recall-closes-a-pipeline-halfway`. It passes on 0.1.0.
+1. **A client that reads its replies slowly holds others' writes up for 500 ms at a time:** `slow-reader-holds-up-every-write`. It passes on 0.1.0.
 
 ### A VM is silent for too long, or a group is parted
 
@@ -181,7 +202,6 @@ These are how Caravan is, and could be better.
 ### The registry and the package
 
 - A restore undoes the rules, labels, cordons, deletions and reserved ports that came after its snapshot. It is announced as a recovery, and [the guide](../docs/etcd.md#after-etcd-has-lost-data) says what to repeat.
-- Damage under a running member can show for up to five minutes, and a lone member has nobody to ask ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)).
 - `host delete` cannot name a copy that a host put in quarantine while it was cut off, if it never reaches the registry again.
 - Packages of two commits between releases have one version, so `apt-get install` may take the later one for installed.
 

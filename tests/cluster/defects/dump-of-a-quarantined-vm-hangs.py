@@ -24,7 +24,7 @@ def case():
         restart_agent(lab, "a")
         restart_agent(lab, "b")
         if CONTROL:
-            lab.run("vm", "revive", "v", "--host", "a")
+            lab.cli("vm", "revive", "v", "--host", "a", "--force")
         state, start, done = lab.vms()["v"]["state"], now(), lab.run("vm", "dump", "v")
         took = now() - start
         return (

@@ -18,7 +18,9 @@ INTERPRETERS = {".py": [sys.executable, "-B"], ".sh": ["bash"]}
 TIMED = {
     "agent-sleeps-on-after-dns-returns",
     "cancelled-pause-lands-after-a-confirmed-resume",
+    "damaged-leader-outvotes-the-sound-member",
     "deep-queue-breaks-a-lent-vms-requests",
+    "delayed-ack-lets-a-given-up-pipeline-land-last",
     "drain-calls-a-vm-lost-that-another-has-just-moved",
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",

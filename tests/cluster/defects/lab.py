@@ -35,10 +35,12 @@ def judge(case):
 
 
 def sh(command, check=True):
-    return subprocess.run(command, shell=True, check=check, capture_output=True, text=True).stdout
+    return subprocess.run(
+        command, shell=True, executable="bash", check=check, capture_output=True, text=True
+    ).stdout
 
 
-def wait(condition, seconds, step=0.1):
+def wait(condition, seconds=30, step=0.1):
     """The first true value of `condition`, or None."""
     began = now()
     while now() - began < seconds:

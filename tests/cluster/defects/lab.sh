@@ -82,6 +82,23 @@ boot() {
   PID[$1]=$!
 }
 
+stop_agent() {
+  kill "${PID[$1]}"
+  wait "${PID[$1]}" 2>/dev/null
+}
+
+power_off() {
+  {
+    ip netns pids "$1" | xargs kill -9
+    wait "${PID[$1]}"
+  } 2>/dev/null
+  sleep .3
+}
+
+address() { "$C" vm show "$1" -o json | field 'j["address"]'; }
+
+answers() { [ "$(timeout 2 redis-cli -u "redis://$1" PING 2>/dev/null)" = PONG ]; }
+
 places() { "$C" vm list -o json | field '" ".join(v["name"] + "@" + v["host"] + ":" + v["state"] for v in j)'; }
 
 oneline() { tr -s '\n ' ' ' <"$1" | head -c "${2:-200}"; }

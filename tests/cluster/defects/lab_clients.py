@@ -1,6 +1,7 @@
 """For a VM's clients, the API, the metrics and the page."""
 
 import importlib
+import socket
 import subprocess
 import sys
 import urllib.error
@@ -40,6 +41,14 @@ def lend(lab, home):
         lambda: resp(away, "PING", timeout=10) == b"+PONG", 10
     ), "the lent VM does not answer"
     return id, away
+
+
+def split(address):
+    return address.split(":")[0], int(address.split(":")[1])
+
+
+def dial(address, timeout=5):
+    return socket.create_connection(split(address), timeout=timeout)
 
 
 def follow(address, *words):

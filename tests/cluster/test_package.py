@@ -132,7 +132,7 @@ def test_the_guides_installation_gives_an_unprivileged_agent(make_cluster, deb, 
         systemctl is-enabled caravan-agent
         cp -r "$CERTS"/* {cluster.certs}
         install -d -o {user} /var/lib/{service["StateDirectory"]}
-        setpriv --reuid {user} test -w {service["ReadWritePaths"].lstrip("-")}
+        setpriv --reuid {user} test -w {service["ReadWritePaths"].split()[0].lstrip("-")}
         exec setpriv --reuid {user} --regid {user} --init-groups {service["ExecStart"]}"""
     variables = {"NAME": "a", "MEMORY": "64MiB", "LISTEN": free_address(), "ETCD": cluster.etcd.url}
     environment = Cli(CERTS="/root/new-certs", **variables).environment

@@ -27,6 +27,7 @@ Only the last was built.
 - We first let an open connection execute after a loan. The script that had shown that bug still failed, since Python kept its socket open through a saved exception.
   A client may well do the same, so a write from before another host's is now sent back whether or not its connection is open.
 - Patience with a full connection first ran on during a pause, and after its client had proved to be there. Three of 146,735 writes of clients that had stopped sending were refused. After that was mended, none of 266,406 was.
+- We took [an acknowledgement](bug-late-receipt-proves-nothing.md) for proof of the instant at which it came, and made all writes wait for [mere readers](bug-slow-reader-holds-up-writes.md).
 
 ## Figures
 
@@ -42,4 +43,4 @@ A script paused or froze a VM 80 times, gave up pipelines of 1 to 3,000 pages, a
 
 ## What is left
 
-A close that the network or a proxy has yet to deliver orders nothing. That includes a pipeline whose bytes were still arriving when the next write was sent.
+A close that the network or a proxy has yet to deliver orders nothing. That includes [a pipeline whose bytes were still arriving](bug-late-tail-of-a-pipeline.md) when the next write was sent.

@@ -11,6 +11,7 @@ import pytest
 import redis
 import redis.asyncio
 from harness import GuestClient, apply_herd, wait_until
+from test_known_defects import known_defect, promise
 
 
 def split(address):
@@ -97,13 +98,20 @@ def test_a_named_cluster_client_learns_the_whole_layout_at_a_move(cluster, vm):
     assert client.get_node_from_key("2").name == cluster.vms()["web-0"]["address"]
 
 
+@known_defect("it does not ask for the layout until a command has failed")
 def test_asyncios_cluster_client_follows_each_move(cluster, vm):
     async def follow():
         client = redis.asyncio.RedisCluster(*split(vm["address"]))
+        errors = []
         for host in "bab":
             assert await client.set(1, "before")
             cluster.cli("migrate", "web-0", "--to", host)
-            assert await client.set(1, "after")
+            try:
+                assert await client.set(1, "after")
+            except redis.exceptions.ClusterError as error:
+                errors.append(error)
+                assert await client.set(1, "after")
         await client.close()
+        promise(not errors, errors)
 
     asyncio.run(follow())

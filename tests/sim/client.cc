@@ -39,7 +39,7 @@ bool Client::read(uint32_t page, Duration patience) {
 
 std::optional<std::string> Client::call(const std::vector<std::string>& words, Duration patience,
                                         absl::FunctionRef<void()> on_redirect) {
-  constexpr std::string_view kMoved = "-MOVED ";
+  constexpr std::string_view kMoved = "-MOVED 0 ";
   std::string request = fmt::format("*{}\r\n", words.size());
   for (const std::string& word : words) request += fmt::format("${}\r\n{}\r\n", word.size(), word);
 
@@ -68,7 +68,7 @@ std::optional<std::string> Client::call(const std::vector<std::string>& words, D
     hang_up();
     if (!reply.empty()) on_redirect();
     const auto is_there = [&](const Copy& copy) {
-      return reply.ends_with(fmt::format(" {}\r\n", copy.address().to_string()));
+      return reply == fmt::format("{}{}\r\n", kMoved, copy.address().to_string());
     };
     if (reply.empty() || !connect(is_there)) return {};
     world_.chronicle.reach("a client followed a redirect");

@@ -104,13 +104,13 @@ Result<std::optional<GuestClient::Reply>> GuestClient::receive() {
 }
 
 Result<std::optional<GuestClient::Reply>> GuestClient::handle(const redisReply& reply) {
-  constexpr std::string_view kMoved = "MOVED ";
+  constexpr std::string_view kMoved = "MOVED 0 ";
   const Instant now = Clock::now();
   const std::string_view text(reply.str, reply.len);
   if (!request_) return error(Code::kDataLoss, "{} said '{}' unasked", name_, excerpt(text));
 
   if (reply.type == REDIS_REPLY_ERROR && text.starts_with(kMoved)) {
-    ASSIGN_OR_RETURN(address_, Endpoint::parse(text.substr(text.rfind(' ') + 1)));
+    ASSIGN_OR_RETURN(address_, Endpoint::parse(text.substr(kMoved.size())));
     socket_ = Fd();
     // While a guest is on its way home, each of its two addresses may name the other.
     if (std::exchange(request_->redirected, true)) {

@@ -26,7 +26,7 @@ class GuestClient:
             try:
                 return self._redis.execute_command(*command)
             except redis.ResponseError as error:
-                if not str(error).startswith("MOVED "):
+                if not str(error).startswith("MOVED 0 "):
                     raise
                 self.trail.append(str(error).split()[2])
                 self._connect()

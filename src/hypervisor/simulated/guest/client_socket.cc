@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <cstring>
 
 #include "base/units.h"
@@ -31,11 +32,21 @@ void set_option(const Fd& socket, int level, int option, int value) {
 
 void ClientSocket::stamp_arrivals(const Fd& socket) {
   set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  // While nobody reads, the kernel puts off the acknowledgement that lets a pipeline's tail in,
+  // which would then seem later than it is. It puts off none below the low-water mark. Raising that
+  // mark also enlarges the buffer, which is undone.
+  int buffer = 0;
+  socklen_t size = sizeof(buffer);
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &buffer, &size);
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, INT_MAX);
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, buffer / 2);
+  set_option(socket, SOL_SOCKET, SO_BUF_LOCK, 0);
 }
 
 ClientSocket::ClientSocket(Fd socket, Connection& connection)
     : socket_(std::move(socket)), connection_(connection) {
-  stamp_arrivals(socket_);
+  set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(socket_, SOL_SOCKET, SO_RCVLOWAT, 1);
   // A client whose machine has gone would otherwise keep its place for good. This takes 2.5
   // minutes.
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -67,6 +78,7 @@ void ClientSocket::receive(Instant now) {
   const ssize_t result = read(buffer.data(), wanted, 0);
   if (result < 0 && errno != EAGAIN) return break_off();
   const size_t bytes = std::max<ssize_t>(result, 0);
+  received_ += bytes;
   readable_ = bytes == wanted || (bytes > 0 && hung_up_);
   if (result == 0) {
     connection_.hang_up({}, last_arrival());
@@ -92,10 +104,14 @@ bool ClientSocket::send() {
   const uint64_t before = sent_;
   while (writable_ && !connection_.output().empty()) {
     const std::string_view output = connection_.output();
+    Probe probe{};
+    if (jam_)
+      probe = {sent_, received_ + count(SIOCINQ), hung_up_ ? jam_->looked_at : Clock::now()};
     const ssize_t bytes = ::send(socket_.get(), output.data(), output.size(), 0);
     if (bytes < 0 && errno != EAGAIN) break_off();
     writable_ = bytes > 0;
     if (bytes <= 0) break;
+    if (jam_) jam_->probes.push_back(probe);
     connection_.sent(bytes);
     sent_ += bytes;
   }
@@ -104,7 +120,7 @@ bool ClientSocket::send() {
 
 void ClientSocket::look(Instant now) {
   if (connection_.hung_up() || connection_.input_ended()) return jam_.reset();
-  if (jam_ && !jam_has_news(now)) return;
+  if (jam_ && !jam_is_over(now)) return;
   jam_.reset();
   const size_t unread = hung_up_ || is_full() ? count(SIOCINQ) : 0;
   if (hung_up_) {
@@ -120,15 +136,25 @@ void ClientSocket::look(Instant now) {
   }
 }
 
-bool ClientSocket::jam_has_news(Instant now) {
-  const Instant looked_at = jam_->looked_at;
+bool ClientSocket::jam_is_over(Instant now) {
   if (!hung_up_) jam_->looked_at = now;
   const size_t queued = count(SIOCOUTQ);
-  if (sent_ - queued > jam_->acknowledged || (queued > 0 && is_deaf())) {
-    connection_.was_open_at(looked_at);
+  jam_->acknowledged = sent_ - queued;
+  jam_->deaf = queued > 0 && is_deaf();
+  if (jam_->deaf) {
+    connection_.was_open_at(jam_->looked_at);
     return true;
   }
-  if (!jam_->drawn) return hung_up_;
+  std::optional<Probe> proved;
+  for (auto& probes = jam_->probes; !probes.empty() && probes.front().offset < jam_->acknowledged;
+       probes.pop_front())
+    proved = probes.front();
+  connection_.back_up(proved ? proved->open_at : Instant{}, queued > 0);
+  if (proved) {
+    jam_->unread = proved->arrived - received_;
+    if (hung_up_ ? jam_->unread == count(SIOCINQ) : !is_full()) return true;
+  }
+  if (!jam_->drawn) return hung_up_ && jam_->unread == count(SIOCINQ);
   // Those bytes held no request, so there is nothing for the client to acknowledge.
   return jam_->unread == 0 && queued == 0 && connection_.request() == nullptr &&
          connection_.unsent_bytes() == 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 
 #include "base/clock.h"
@@ -12,11 +13,13 @@ namespace caravan {
 // Moves the bytes of one Connection, and tells that until when its client had it open.
 //
 // A close travels behind the client's requests, so a full socket may hide one. Such a socket is
-// read no further than it had been filled, until the client's machine acknowledges a reply. If the
-// client has closed the connection, its machine resets that instead.
+// read no further than it had been filled when its client is last known to have had it open. That
+// is when an acknowledged reply was sent, since the client's machine resets one that comes after a
+// close. When the acknowledgement came says nothing: it may have been put off until after the
+// close.
 class ClientSocket {
  public:
-  // Call it for a listener, so that it holds for the clients that are yet to be accepted.
+  // Call it for a listener, so that the arrivals of clients that are yet to be accepted are timed.
   static void stamp_arrivals(const Fd& socket);
 
   ClientSocket(Fd socket, Connection& connection);
@@ -32,17 +35,25 @@ class ClientSocket {
   bool finished() const { return connection_.finished(); }
 
  private:
+  // What the acknowledgement of a reply will prove.
+  struct Probe {
+    uint64_t offset;   // Of the reply, in our own bytes.
+    uint64_t arrived;  // Of the client's bytes, before it was sent.
+    Instant open_at;
+  };
+
   // From when the socket was found full.
   struct Jam {
-    size_t unread;          // Of the bytes that it had then.
+    size_t unread;          // Of the bytes that may be read.
     uint64_t acknowledged;  // Of our own bytes.
     bool deaf;              // The client's socket is full too, so a close would be a reset.
-    Instant looked_at;
-    bool drawn = false;  // It has been read since, so what arrives may have been sent long ago.
+    Instant looked_at;      // For the last time before the end of its input came.
+    bool drawn = false;     // It has been read since, so what arrives may have been sent long ago.
+    std::deque<Probe> probes;
   };
 
   void look(Instant now);
-  bool jam_has_news(Instant now);
+  bool jam_is_over(Instant now);
   Instant last_arrival() const;
   ssize_t read(char* buffer, size_t bytes, int flags);
   size_t count(unsigned long queue) const;
@@ -56,6 +67,7 @@ class ClientSocket {
   bool writable_ = true;
   bool hung_up_ = false;  // The end of its input is somewhere in the socket.
   uint64_t sent_ = 0;
+  uint64_t received_ = 0;
   size_t queued_ = 0;  // To be sent, when that was last looked at.
   Duration stamp_{};   // The wall clock's, of the last bytes that were read or peeked at.
   std::optional<Jam> jam_;

@@ -232,13 +232,13 @@ bool has_key(const Request& request) {
   return command != nullptr && !command->key_access.empty() && request.words.size() > 1;
 }
 
-Reply redirect(const Request& request, Endpoint address, uint16_t slot) {
+Reply redirect(const Request& request, Endpoint address) {
   return answer_anywhere(request, address)
-      .value_or(Reply{.bytes = redirection(address, slot), .sends_on = true});
+      .value_or(Reply{.bytes = redirection(address), .sends_on = true});
 }
 
-std::string redirection(Endpoint address, uint16_t slot) {
-  return fmt::format("-MOVED {} {}\r\n", slot, as_redis_writes(address));
+std::string redirection(Endpoint address) {
+  return fmt::format("-MOVED 0 {}\r\n", as_redis_writes(address));
 }
 
 std::optional<Reply> TransactionFilter::refuse(const Request& request, bool more) {

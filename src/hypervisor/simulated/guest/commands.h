@@ -32,9 +32,9 @@ std::optional<uint32_t> page_written_by(const Request& request);
 bool has_key(const Request& request);
 
 // The reply of a guest that is now at `address`. Nothing is executed.
-Reply redirect(const Request& request, Endpoint address, uint16_t slot);
+Reply redirect(const Request& request, Endpoint address);
 // What that is for any request whose reply is not stateless.
-std::string redirection(Endpoint address, uint16_t slot = 0);
+std::string redirection(Endpoint address);
 
 // A VM has no transactions. To close the connection would not stop one, since a client may connect
 // again by itself and send the rest. So each of its requests is refused, wherever the guest is.

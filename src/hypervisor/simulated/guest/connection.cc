@@ -48,6 +48,7 @@ void Connection::back_up(Instant open_at, bool unacknowledged) {
 void Connection::parse_input() {
   std::string_view rest = std::string_view(input_).substr(input_parsed_);
   request_ = parser_.parse(rest);
+  written_ = written_ || (request_ && page_written_by(*request_));
   input_parsed_ = input_.size() - rest.size();
   if (rest.empty()) {
     std::string().swap(input_);  // An idle connection holds no buffer.
@@ -57,7 +58,6 @@ void Connection::parse_input() {
 
 void Connection::answer(Reply reply, uint64_t checkpoint) {
   sent_on_ |= reply.sends_on;
-  served_ |= !reply.sends_on && has_key(*request_);
   follows_another_ = has_more();
   unsent_bytes_ += reply.bytes.size();
   if (!output_.empty() && output_.back().checkpoint == checkpoint &&

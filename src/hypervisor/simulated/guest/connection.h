@@ -56,7 +56,7 @@ class Connection {
   bool may_have_leftover(uint32_t page) const { return backed_up() || leftovers_.at(page) > 0; }
   // Whether it has ever been answered MOVED. Its client may repeat that request at any later time.
   bool was_sent_on() const { return sent_on_; }
-  bool was_served() const { return served_; }  // With a request that has a key.
+  bool has_written() const { return written_; }  // Or has asked to, by request() at the latest.
   // Whether request() came together with the one before it, and with any of the one behind it.
   bool follows_another() const { return follows_another_; }
   bool has_more() const { return !input_.empty(); }
@@ -96,7 +96,7 @@ class Connection {
   std::array<uint32_t, kClientPages> leftovers_{};
   TransactionFilter transactions_;
   bool sent_on_ = false;
-  bool served_ = false;
+  bool written_ = false;
   bool follows_another_ = false;
 
   std::list<Batch> output_;

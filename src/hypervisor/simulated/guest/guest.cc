@@ -83,9 +83,8 @@ Guest::Effects Guest::run(Instant now) {
   if (const Instant until = control_.moved_until; until != Instant{} && now >= until) moved_to = 0;
   if (moved_to != 0) {
     const Endpoint there = control_.moved_to_ipv6.named_by(moved_to);
-    answer_requests(0, [&](const Client& client) {
-      return redirector_.send_on(client.connection, there, now);
-    });
+    answer_requests(
+        0, [&](const Client& client) { return redirect(*client.connection.request(), there); });
   }
   if (control_.gate.may_lapse() && has_come(control_.pause_lapses_at)) control_.gate.lapse();
   // It tries the gate even with nothing to do, so that it is rung whenever its state was replaced.
@@ -252,8 +251,11 @@ void Guest::serve_clients() {
 bool Guest::keeps_place(const Client& client, size_t unsent_in_all) {
   const Connection& connection = client.connection;
   if (connection.was_sent_on()) return false;
-  if (connection.backed_up())
+  if (connection.backed_up()) {
+    // Should a mere reader write after all, the replies that have yet to leave will prove it open.
+    if (!connection.has_written() && !connection.output().empty()) return false;
     return client.stuck_since == kNever || !has_come(client.stuck_since + kPatience);
+  }
   return connection.hung_up() && (has_room(connection, unsent_in_all) ||
                                   connection.output().empty() || !has_come(client.reading_until));
 }
@@ -298,14 +300,16 @@ std::optional<Reply> Guest::serve(Client& client) {
 
 // Sends a client to the guest's own address. After any MOVED, a request may have been sent behind
 // one that the client has yet to repeat, and only a new connection shows that it was not. A client
-// that ignores this answer gets one by the close, which is put where it is unlikely to break a
-// request.
+// that repeats its request on this one instead is made to connect again by a close.
 Reply Guest::tell_to_reconnect(Client& client) {
   const Connection& connection = client.connection;
   client.told_to_reconnect_at = std::min(client.told_to_reconnect_at, now_);
-  Reply reply = redirect(*connection.request(), address_, 0);
-  reply.last = !connection.has_more() && (!connection.follows_another() ||
-                                          now_ >= client.told_to_reconnect_at + kPipelineTime);
+  const Request& request = *connection.request();
+  const bool repeats = std::exchange(client.sent_back, request.words) == request.words &&
+                       !connection.follows_another();
+  Reply reply = redirect(request, address_);
+  reply.last =
+      !connection.has_more() && (repeats || now_ >= client.told_to_reconnect_at + kPipelineTime);
   return reply;
 }
 

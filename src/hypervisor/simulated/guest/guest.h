@@ -5,7 +5,9 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -13,7 +15,6 @@
 #include "hypervisor/process/abi/guest_region.h"
 #include "hypervisor/simulated/guest/connection.h"
 #include "hypervisor/simulated/guest/mmu.h"
-#include "hypervisor/simulated/guest/redirector.h"
 #include "hypervisor/simulated/guest/step_pacer.h"
 #include "hypervisor/simulated/guest/workload.h"
 #include "hypervisor/simulated/guest/write_order.h"
@@ -66,6 +67,7 @@ class Guest {
     Instant open_until{};          // Its connection's, as of the last run().
     Instant stuck_since = kNever;  // It is backed up, and cannot go on although it is its turn.
     Instant told_to_reconnect_at = kNever;  // For the first time.
+    std::vector<std::string> sent_back;     // The last request that was answered so.
   };
 
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);
@@ -102,7 +104,6 @@ class Guest {
   std::map<int, Client> clients_;
   uint64_t clients_ever_ = 0;
   WriteOrder order_{control_};
-  Redirector redirector_;
   uint64_t discards_ = control_.discards;     // Those that it has carried out.
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
 

@@ -1,6 +1,8 @@
 // The real program, on real sockets, with real clients.
 
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/resource.h>
@@ -88,6 +90,39 @@ class Process : public testing::Test, public FakeAgent {
       socklen_t size = sizeof(info);
       ASSERT_EQ(::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size), 0);
     }
+  }
+
+  // With Ethernet's segments, and room for a pipeline that the guest has no window for.
+  Fd connect_as_from_afar() const {
+    Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const int segment = 1460;
+    const int room = 200'000;
+    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &segment, sizeof(segment));
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof(room));
+    const sockaddr_in to{.sin_family = AF_INET,
+                         .sin_port = htons(address_.port()),
+                         .sin_addr = {::inet_addr(address_.ip().c_str())}};
+    EXPECT_EQ(::connect(socket.get(), reinterpret_cast<const sockaddr*>(&to), sizeof(to)), 0);
+    return socket;
+  }
+
+  // The guest stands still. Returns what the page holds when a short write has followed a long
+  // pipeline.
+  std::string give_up_a_pipeline_and_write(Fd first) {
+    std::string pipeline;
+    for (int i = 0; i < 30; ++i) pipeline += "SET 0 old" + std::string(4000, 'd') + "\n";
+    say(first, pipeline);
+    first = Fd();
+    std::this_thread::sleep_for(20ms);  // Half of the time that an acknowledgement is put off.
+    const Fd second = must(connect_to(address_, 1min));
+    say(second, "SET 0 new\n");
+    ::shutdown(second.get(), SHUT_WR);
+    std::this_thread::sleep_for(250ms);
+    ::kill(pid_, SIGCONT);
+    if (control.gate.open_and_ring()) guest_doorbell_.ring();
+    EXPECT_EQ(read_to_end(second), "+OK\r\n");
+    EXPECT_EQ(redis_cli("SETRANGE 0 9 x"), "4096\n");  // It waits for what is left of the pipeline.
+    return redis_cli("GETRANGE 0 0 2");
   }
 
   void freeze() const {
@@ -217,6 +252,51 @@ TEST_F(Process, NorOneWhoseCloseWaitsBehindAFullSocket) {
       EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
     }
   }
+}
+
+TEST_F(Process, NorOneWhoseRepliesAreAcknowledgedAfterItsClose) {
+  std::string pipeline;
+  for (int i = 0; i < 300; ++i) pipeline += "SET 0 old" + std::string(4000, 'd') + "\n";
+  for (int round = 0; round < 40; ++round) {
+    {
+      const Fd first = must(connect_to(address_, 1min));
+      const int off = 0;
+      std::array<char, 2000> replies;
+      std::string_view rest = pipeline;
+      do {
+        ::setsockopt(first.get(), IPPROTO_TCP, TCP_QUICKACK, &off, sizeof(off));
+        rest.remove_prefix(
+            std::max<ssize_t>(::send(first.get(), rest.data(), rest.size(), MSG_DONTWAIT), 0));
+      } while (wait_for(first.get(), POLLIN, 15ms) &&
+               ::read(first.get(), replies.data(), replies.size()) > 0);
+    }
+    const Fd second = must(connect_to(address_, 1min));
+    ASSERT_EQ(ask(second, "SET 0 new\n"), "+OK\r\n");
+    ASSERT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
+  }
+}
+
+TEST_F(Process, NorOneWhoseTailWaitsForAnAcknowledgement) {
+  EXPECT_EQ(redis_cli("SET 0 xxx"), "OK\n");
+  freeze();
+  EXPECT_EQ(give_up_a_pipeline_and_write(connect_as_from_afar()), "new\n");
+}
+
+TEST_F(Process, NorSuchAOneAtAPausedGuest) {
+  EXPECT_EQ(redis_cli("SET 0 xxx"), "OK\n");
+  control.gate.close();
+  EXPECT_EQ(give_up_a_pipeline_and_write(connect_as_from_afar()), "new\n");
+}
+
+TEST_F(Process, KnownDefectNorSuchAOneThatWasAcceptedBeforeAFreeze) {
+  bool kept = true;
+  for (int round = 0; kept && round < 20; ++round) {
+    Fd first = connect_as_from_afar();
+    EXPECT_EQ(ask(first, "SET 0 xxx\n"), "+OK\r\n");
+    freeze();
+    kept = give_up_a_pipeline_and_write(std::move(first)) == "new\n";
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
 }
 
 TEST_F(Process, NorOneThatWaitsToBeAccepted) {

@@ -24,6 +24,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **Members that all start with old or empty disks answer from those,** if every host that knows better is silent for the 3 s of the roll call ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)): `KnownDefect.MembersWithOldDisksAwaitAHostThatMissedTheRollCall`.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
 1. **A listed member that is reinstalled with only itself in `--members` answers commands as an empty fleet.** A command does not ask whose cluster has answered: `stray-etcd-member-answers-for-the-fleet`. In 0.1.0 agents stayed with such a member too, which was not checked again.
+1. **While a VM's process is stopped, a long pipeline that is given up on an older connection can land on a write that follows within some 40 ms, if that write's client has stopped sending.** See [the entry](bug-late-tail-of-a-pipeline.md): `Process.KnownDefectNorSuchAOneThatWasAcceptedBeforeAFreeze`.
 1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). It has no test.
 1. **VMs that 0.1.0 started keep its bugs of order until they move,** since their processes run its program. It has no test.
 1. **While a host's agent is stopped, a clone with its address on another network gets its name.** It looks like the host after a power cut ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)): `test_a_clone_with_the_same_address_leaves_the_name_to_a_stopped_agent`.
@@ -114,6 +115,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
    ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
+1. **redis-py's asyncio `RedisCluster` fails its first command after each move.** See [the entry](bug-cluster-clients-miss-a-move.md): `test_asyncios_cluster_client_follows_each_move`.
+1. **A recall cuts short a pipeline of equal requests that come one by one, or one that goes on for 5 s.** See [the entry](bug-recall-closes-a-pipeline.md): `Order.KnownDefectSoIsOneOfEqualRequests`.
 1. **After eight minutes in doubt, an old address does not answer `MOVED` after the commit.** The news of a commit does not say how old it is, so to renew the redirection on it could name another VM's address
    ([bug-no-redirect-after-long-doubt.md](bug-no-redirect-after-long-doubt.md)). The test is `KnownDefect.AnOldAddressRedirectsAfterNineMinutesInDoubt`.
 1. **Without an agent, a write to a page that was once shared waits, although it needs no frame.** Nothing lifts the page's protection when the others have gone

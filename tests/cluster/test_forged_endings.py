@@ -37,7 +37,7 @@ def restart(host):
     host.start()
 
 
-def drain_until(cluster, point, resume_within="10m"):
+def drain_until(cluster, point, resume_within="10m", read=value_of):
     """If the machine stands still for a lease, the source rightly keeps the VM, and drains anew."""
     a, b = cluster.hosts["a"], cluster.hosts["b"]
     for _ in range(5):
@@ -46,7 +46,7 @@ def drain_until(cluster, point, resume_within="10m"):
         aborted = f"migration={id} state=aborted"
         wait_until(lambda: process_state(b.pid) == "T" or aborted in a.log(), f"b to reach {point}")
         if process_state(b.pid) == "T" and (
-            point == "proposing" or b"web-0" in value_of(cluster, f"migrations/{id}/arrivals")
+            point == "proposing" or b"web-0" in read(cluster, f"migrations/{id}/arrivals")
         ):
             return id
 

@@ -2,9 +2,10 @@
 
 import signal
 
+from harness import wait_until
 from test_template_names import copies, give, take, version_on
 from test_templates import files_of, power_off
-from test_upgrade import cluster  # noqa
+from test_upgrade import cluster, etcdctl_of_bare, upgrade  # noqa
 
 # flake8: noqa: F811 (the fixture is imported)
 
@@ -23,22 +24,23 @@ def test_a_refused_file_becomes_untagged_and_can_be_picked(cluster):
     a.start()
     assert [each.name for each in files_of(a)] == ["web~refused"]
 
-    for host in (a, b):
-        host.kill_agent(signal.SIGTERM)
-    for member in cluster.etcd.bare:
-        member.interrupt()
-    for member in cluster.etcd.members.values():
-        member.start()
-    for member in cluster.etcd.members.values():
-        member.wait_until_it_serves()
-    cluster.cli = cluster.new_cli
-    cluster.cli("etcd", "upgrade")
-    for host in (a, b):
-        host.use(cluster.cli)
-        host.start()
+    upgrade(cluster, a, b)
     cluster.await_recovery()
 
     assert (copies(cluster, "held"), copies(cluster, "untagged")) == ({("b", 2)}, {("a", 1)})
     assert version_on(cluster, "a") == 2
     cluster.cli("template", "pick", "web", older)
     assert version_on(cluster, "b") == 1
+
+
+def test_an_old_state_folder_does_not_contest_what_was_decided_before_the_upgrade(cluster):
+    a, b = cluster.add_hosts("a", "b")
+    give(cluster, "b", 1)
+    b.kill_agent(signal.SIGTERM)
+    wait_until(lambda: not etcdctl_of_bare(cluster, "get", "/caravan/hosts/b/alive"), "b to go")
+    cluster.cli("host", "delete", "b", "--force")
+    give(cluster, "a", 2)
+    upgrade(cluster, a, b)
+    cluster.await_recovery()
+    wait_until(lambda: copies(cluster, "untagged") == {("b", 1)}, "b's copy to lose the name")
+    assert version_on(cluster, "a") == 2

@@ -11,6 +11,9 @@ from harness import FAILED, Cli, Daemon, GuestClient, Members, Writers
 from harness import apply_herd, wait_until
 from harness.intruder import decoded
 from harness.package import RELEASED
+from test_forged_endings import drain_until, value_of
+from test_generations import create
+from test_second_copies import give_up_on_b
 
 
 def bare_etcd(name, member, peers, certs):
@@ -70,10 +73,41 @@ def cluster(make_cluster):
     return cluster
 
 
+def replace_bare_members(cluster):
+    for member in cluster.etcd.bare:
+        if member.running():
+            member.interrupt()
+    for member in cluster.etcd:
+        member.start()
+    for member in cluster.etcd:
+        member.wait_until_it_serves()
+    cluster.cli = cluster.new_cli
+
+    def states():
+        return {each["state"] for each in cluster.cli("etcd", "status", expect=None)["members"]}
+
+    wait_until(lambda: states() == {"working"}, "every member")
+
+
+def upgrade(cluster, *hosts):
+    replace_bare_members(cluster)
+    cluster.cli("etcd", "upgrade")
+    for host in hosts:
+        if host.running():
+            host.kill_agent(signal.SIGTERM)
+        host.use(cluster.cli)
+        host.start()
+
+
 def etcdctl_of_bare(cluster, *words):
     identity = [f"--cert={cluster.certs}/operator.crt", f"--key={cluster.certs}/operator.key"]
-    flags = [f"--endpoints={cluster.etcd.url}", f"--cacert={cluster.certs}/ca.crt", *identity]
+    url = cluster.etcd.members["one"].url
+    flags = [f"--endpoints={url}", f"--cacert={cluster.certs}/ca.crt", *identity]
     return subprocess.run(["etcdctl", *flags, *words], capture_output=True, check=True).stdout
+
+
+def bare_value_of(cluster, key):
+    return etcdctl_of_bare(cluster, "get", "--print-value-only", f"/caravan/{key}")
 
 
 def populate(cluster):
@@ -177,6 +211,8 @@ def test_the_upgrade_waits_while_a_member_is_or_may_be_a_bare_etcd(cluster):
         member.start()
     # One of the two makes a majority with the bare one, and the other waits.
     working = wait_until(lambda: [m for m in rest if "serving at" in m.log()], "a member")[0]
+    status = ("etcd", "status", "--etcd", working.url)
+    wait_until(lambda: new(*status, expect=None)["state"] == "awaits_upgrade", "it to work")
     said = new.error("etcd", "upgrade", "--etcd", working.url, expect=FAILED)
     assert first.url in said and "bare etcd" in said
     etcd.bare[0].interrupt()
@@ -188,3 +224,65 @@ def test_the_upgrade_waits_while_a_member_is_or_may_be_a_bare_etcd(cluster):
     wait_until(lambda: new("etcd", "status", expect=None)["state"] == "awaits_upgrade", "a leader")
     assert new("etcd", "upgrade")["needed"]
     wait_until(lambda: new("etcd", "status", expect=None)["state"] == "healthy", "every member")
+
+
+def test_members_on_the_wrong_folders_do_not_pass_for_upgraded(cluster):
+    cluster.cli("rule", "create", "dongle", "--stay", "licence=usb")
+    for member in cluster.etcd:
+        member.command[member.command.index("--data-dir") + 1] = str(member.directory / "wrong")
+    replace_bare_members(cluster)
+    assert "no data of release 0.1.0" in cluster.cli.error("etcd", "upgrade", expect=FAILED)
+
+    for member in cluster.etcd:
+        member.kill()
+        member.command[member.command.index("--data-dir") + 1] = str(member.data)
+    upgrade(cluster)
+    assert [rule["name"] for rule in cluster.cli("rule", "list")] == ["dongle"]
+
+
+def strand_a_copy(cluster):
+    """`b` joins, and is left frozen with a VM that `a` has in quarantine. Gives the migration."""
+    cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    id = drain_until(cluster, "confirmed", "30s", bare_value_of)
+    give_up_on_b(cluster, id)
+    wait_until(lambda: bare_value_of(cluster, f"migrations/{id}/ending"), "its end to be on record")
+    return id
+
+
+def test_a_migration_with_copies_in_quarantine_keeps_its_figures(cluster):
+    a = cluster.add_host("a")
+    create(cluster, "web-0", "a")
+    id = strand_a_copy(cluster)
+    before = cluster.migration(id)
+    assert before["seconds"] > 0 and before["wire_bytes"] > 0
+    upgrade(cluster, a)
+    cluster.cli("vm", "revive", "web-0", "--host", "a", "--force")
+    wait_until(lambda: value_of(cluster, f"migrations/{id}/final"), "the record to close")
+    after = cluster.migration(id)
+    assert (after["state"], after["resolved_vms"]) == ("aborted", ["web-0"])
+    for figure in ("seconds", "wire_bytes", "shared_frames_sent", "pages_verified", "stall_ms"):
+        assert after[figure] == before[figure], figure
+
+
+def test_no_copy_is_revived_whose_migration_the_release_had_forgotten(cluster):
+    a = cluster.add_host("a")
+    create(cluster, "web-0", "a")
+    disks = {member.data: member.directory / "old" for member in cluster.etcd}
+
+    def copy_disks(pairs):
+        for member in cluster.etcd.bare:
+            member.kill()
+        for source, target in pairs:
+            shutil.rmtree(target, ignore_errors=True)
+            shutil.copytree(source, target)
+        cluster.etcd.start()
+        wait_until(lambda: cluster.cli.run("host", "list", expect=None).returncode == 0, "etcd")
+
+    copy_disks(disks.items())
+    strand_a_copy(cluster)
+    a.kill_agent()
+    copy_disks(map(reversed, disks.items()))
+    upgrade(cluster, a)
+    wait_until(lambda: not cluster.awaited(), "a to report")
+    refusal = cluster.cli.error("vm", "revive", "web-0", "--host", "a", expect=FAILED)
+    assert "a host that etcd does not know" in refusal

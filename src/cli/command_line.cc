@@ -113,6 +113,10 @@ Status check_words(CLI::App& root, std::span<const char* const> words) {
   return ok();
 }
 
+Status check_setting(const std::string& key, const std::string& value) {
+  return is_blank(value) ? empty(key) : ok();
+}
+
 Status check_variables(const CLI::App& root) {
   for (const CLI::Option* const option : root.get_options()) {
     if (!option->get_envname().empty() && std::ranges::all_of(option->results(), is_blank))

@@ -15,6 +15,9 @@ namespace caravan {
 // or off. `words` lack the program's name.
 Status check_words(CLI::App& root, std::span<const char* const> words);
 
+// The same rule for a value from a file of settings.
+Status check_setting(const std::string& key, const std::string& value);
+
 // After parsing. It refuses a variable that is set but empty, unless a flag has taken its place.
 Status check_variables(const CLI::App& root);
 

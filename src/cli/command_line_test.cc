@@ -79,6 +79,7 @@ TEST(CommandLine, NoFlagOfAnyCommandTakesAKeyTwiceOrAControlCharacter) {
     if (!option.get_type_name().ends_with("KEY=VALUE")) return;
     EXPECT_THAT(refusal({"site=x", "site=y"}), HasSubstr("twice"));
     EXPECT_THAT(refusal({"site=x\r"}), HasSubstr("control character"));
+    EXPECT_THAT(refusal({"\ufeffsite=x"}), HasSubstr("byte order mark"));
     EXPECT_THAT(refusal({"site="}), HasSubstr("is not KEY=VALUE"));
   });
 }

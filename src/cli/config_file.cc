@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "cli/command_line.h"
 #include "cli/flags.h"
 #include "hypervisor/simulated/scenario/table_reader.h"
 
@@ -57,8 +58,9 @@ void add_config_file(CLI::App& command) {
     const auto read = [&](TableReader& file) {
       for (const auto& [key, option] : options) {
         const Values values = read_values(file, key, *option, options);
-        if (file.has(key) && option->empty() && !values.empty())
-          file.check(key, give(*option, values));
+        if (!file.has(key) || !option->empty() || values.empty()) continue;
+        for (const std::string& value : values) file.check(key, check_setting(key, value));
+        file.check(key, give(*option, values));
       }
     };
     reject_unless_ok("--config", read_settings_file(path, read));

@@ -92,6 +92,10 @@ Result<std::string> parse_text(const std::string& text) {
 
 Result<std::string> parse_printable(const std::string& text) {
   RETURN_IF_ERROR(parse_text(text).status());
+  if (text.find("\xef\xbb\xbf") != std::string::npos) {
+    return invalid("'{:.80}' has a byte order mark (BOM), as from the start of a file",
+                   absl::CHexEscape(text));
+  }
   // It would be read back as other text, and so match nothing.
   if (printable(text) != text) {
     return invalid("'{:.80}' has a control character, as from a file with CRLF, or is too long",

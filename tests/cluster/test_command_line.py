@@ -146,6 +146,8 @@ def test_a_setting_is_not_taken_for_a_label(tmp_path):
         ("memory = 4096", "a string in quotes"),
         ("label.rack = 7.10", "a string in quotes"),
         ('insecure = "yes"', "true or false"),
+        ('state_dir = ""', "state_dir is empty"),
+        ('etcd = ""', "etcd is empty"),
         ("listen = ", "expected value"),
     ],
 )

@@ -27,9 +27,11 @@ fs::path caravan_home() {
   return home.empty() ? users_folder("XDG_STATE_HOME", ".local/state") : home;
 }
 
-bool is_there(const fs::path& path) {
+// A link that leads nowhere, or a folder that is closed to us, may hide another cluster's settings.
+bool may_be_there(const fs::path& path) {
   std::error_code unknown;
-  return fs::exists(path, unknown);
+  return fs::symlink_status(path, unknown).type() != fs::file_type::not_found ||
+         (fs::is_symlink(path.parent_path(), unknown) && !fs::exists(path.parent_path(), unknown));
 }
 
 Result<Settings> load_settings(const fs::path& path) {
@@ -37,7 +39,7 @@ Result<Settings> load_settings(const fs::path& path) {
   const auto read = [&](TableReader& file) {
     settings = {file.list("etcd"), file.text("certs"), file.boolean("insecure", false)};
   };
-  if (is_there(path)) RETURN_IF_ERROR(read_settings_file(path, read));
+  if (may_be_there(path)) RETURN_IF_ERROR(read_settings_file(path, read));
   if (!settings.certs.empty()) settings.certs = path.parent_path() / settings.certs;
   return settings;
 }
@@ -70,7 +72,7 @@ fs::path local_cluster_directory() { return fs::absolute(caravan_home() / "clust
 
 fs::path operator_file() {
   const fs::path own = users_folder("XDG_CONFIG_HOME", ".config") / kSettingsFile;
-  return is_there(own) ? own : fs::path("/etc/caravan") / kSettingsFile;
+  return may_be_there(own) ? own : fs::path("/etc/caravan") / kSettingsFile;
 }
 
 Status save_settings(const Settings& settings, const fs::path& cluster_directory) {

@@ -47,6 +47,15 @@ TEST(Settings, AreNotGuessedIfThereIsBothALocalClusterAndAFleet) {
   must(complete_settings({"https://fleet", "/mine"}, folder.path(), file));
 }
 
+TEST(Settings, AnOperatorsFileThatCannotBeReadIsNotPassedOver) {
+  const ScratchFolder folder;
+  must(save_settings({"https://local", "/local/certs"}, folder.path()));
+  std::filesystem::create_symlink("nowhere", folder.path() / "dangling");
+  std::filesystem::create_symlink("loop", folder.path() / "loop");  // Not even root can look there.
+  for (const char* const file : {"dangling", "dangling/operator.toml", "loop/a/operator.toml"})
+    EXPECT_FALSE(complete_settings({}, folder.path(), folder.path() / file).ok()) << file;
+}
+
 TEST(Settings, NeverFallBackToPlainText) {
   const ScratchFolder folder;
   must(save_settings({.etcd_urls = "http://local", .insecure = true}, folder.path()));

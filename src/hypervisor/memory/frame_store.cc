@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -34,16 +35,27 @@ bool used_by_others(int file) {
   return ::fcntl(file, F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK;
 }
 
-// A store's mark is its shape: the zero frame, and then as many bytes as its cap. That is the
-// present cap, or the one frame that a sweeper leaves, or whole MiB. So it is one page longer than
-// images and disks are.
+constexpr const char* kStoreMark = "user.caravan.store";
+
+// If it fails, the file must be removed before the cap changes.
+void mark_as_store(int file) { ::fsetxattr(file, kStoreMark, "1", 1, 0); }
+
+// False on a file system that keeps no marks.
+bool has_unmarked_data(const Fd& file) {
+  if (::fgetxattr(file.get(), kStoreMark, nullptr, 0) >= 0 || errno == ENOTSUP) return false;
+  return ::lseek(file.get(), 0, SEEK_DATA) >= 0 || errno != ENXIO;
+}
+
+// A store has the zero frame, and then as many bytes as its cap. That is the present cap, or the
+// one frame that a sweeper leaves, or whole MiB. Release 0.1.0 left no mark, so a file of the
+// present cap needs none.
 Status check_is_store(const Fd& file, size_t bytes, const std::filesystem::path& path) {
   struct stat status {};
   if (::fstat(file.get(), &status) != 0) return os_error("cannot measure {}", path.string());
   const auto size = static_cast<size_t>(status.st_size);
+  const bool of_some_cap = size == Arena::frames_file_bytes(1) || size % kMiB == kPageBytes;
   if (S_ISREG(status.st_mode) &&
-      (size == 0 || size == bytes || size == Arena::frames_file_bytes(1) ||
-       size % kMiB == kPageBytes)) {
+      (size == 0 || size == bytes || (of_some_cap && !has_unmarked_data(file)))) {
     std::array<char, kPageBytes> first{};
     if (::pread(file.get(), first.data(), first.size(), 0) < 0)
       return os_error("cannot read {}", path.string());
@@ -70,6 +82,7 @@ Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem:
       ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0) {
     return os_error("cannot keep a sparse arena in {}", path->string());
   }
+  mark_as_store(file.get());
   return file;
 }
 
@@ -89,6 +102,7 @@ Result<std::unique_ptr<FrameStore>> FrameStore::adopt(Arena arena) {
     return invalid("the arena's ledger was laid out by an incompatible version of Caravan");
   }
   RETURN_IF_ERROR(mark_in_use(arena.frames_file().fd()));
+  mark_as_store(arena.frames_file().fd());
   std::unique_ptr<FrameStore> store(new FrameStore(std::move(arena)));
   const FramesLocked locked(*store);
   store->free_list_.assume_all_warm();

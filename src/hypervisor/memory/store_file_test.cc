@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "base/testing.h"
 #include "base/units.h"
 #include "hypervisor/memory/frame_store.h"
@@ -13,7 +15,7 @@ class StoreFile : public testing::Test {
  protected:
   static constexpr uint32_t kFrames = 100;
 
-  // As every release leaves it.
+  // As release 0.1.0 leaves it, with no mark.
   static std::string store_of(size_t cap_bytes) {
     return std::string(kPageBytes, '\0') + std::string(cap_bytes, 'x');
   }
@@ -30,7 +32,7 @@ class StoreFile : public testing::Test {
 TEST_F(StoreFile, AnyOtherFileIsLeftWhole) {
   for (const std::string& other :
        {std::string("a note"), store_of(kMiB - kPageBytes), std::string(kMiB + kPageBytes, 'x'),
-        std::string((kFrames + 1) * kPageBytes, 'x')}) {
+        std::string((kFrames + 1) * kPageBytes, 'x'), store_of(kMiB), store_of(kPageBytes)}) {
     EXPECT_THAT(open_over(other), FailsWith(Code::kInvalidArgument, "left as it is"));
     EXPECT_TRUE(contents() == other);
   }
@@ -39,7 +41,12 @@ TEST_F(StoreFile, AnyOtherFileIsLeftWhole) {
 TEST_F(StoreFile, AnEarlierOneIsUsedAgainThoughTheCapHasChanged) {
   for (const size_t cap_bytes :
        {size_t{0}, size_t{kPageBytes}, size_t{kFrames} * kPageBytes, size_t{2} * kMiB}) {
-    must(open_over(cap_bytes > 0 ? store_of(cap_bytes) : ""));
+    std::filesystem::remove(path_);
+    if (const auto frames = static_cast<uint32_t>(cap_bytes / kPageBytes);
+        frames > 0 && frames != kFrames)
+      must(FrameStore::create(frames, path_).status());  // The others need no mark.
+    std::ofstream(path_) << (cap_bytes > 0 ? store_of(cap_bytes) : "");
+    must(FrameStore::create(kFrames, path_).status());
     EXPECT_TRUE(contents() == std::string((kFrames + 1) * kPageBytes, '\0'));
   }
 }

@@ -28,7 +28,7 @@ def link(cluster, path, target):
     (cluster.directory / path).symlink_to(target)
 
 
-@pytest.mark.parametrize("folder", ["kept", "moved", "wiped"])
+@pytest.mark.parametrize("folder", ["kept", "moved", "wiped", "copied"])
 def test_a_host_is_renamed_only_once_its_vms_have_left(cluster, folder):
     a, _ = cluster.add_hosts("a", "b")
     vm = create(cluster)
@@ -36,6 +36,8 @@ def test_a_host_is_renamed_only_once_its_vms_have_left(cluster, folder):
     path = a.state_dir.rename(a.directory / "moved") if folder == "moved" else a.state_dir
     if folder == "wiped":
         shutil.rmtree(path)
+    if folder == "copied":
+        shutil.copytree(path.rename(a.directory / "old"), path)
     assert "belongs to host 'a', whose VM on-a" in refusal_of(cluster, "early", path)
     assert GuestClient(vm["address"])("PING")
 

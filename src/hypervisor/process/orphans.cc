@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <fstream>
 #include <map>
 #include <set>
 #include <sstream>
@@ -298,6 +299,13 @@ bool prints_to(pid_t pid, const std::string& path) {
   return !output.empty() && (output == path || output == path + " (deleted)");
 }
 
+// A copy of a state folder has neither its guests' locks nor their log, but it has their token.
+bool remembers(const std::filesystem::path& folder, const std::string& token) {
+  std::string remembered;
+  std::ifstream(folder / (token.substr(0, token.rfind('-')) + ".token")) >> remembered;
+  return remembered == token;
+}
+
 Result<std::string> recover_token_once(const HostTraits& host, const Search& search) {
   ASSIGN_OR_RETURN(const std::set<HostClaim::Tag> tags, HostClaim::tags_under(search.marks));
   ASSIGN_OR_RETURN(const auto namesakes, namesakes_of(host.name));
@@ -344,8 +352,9 @@ Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& l
       continue;
     const Result<struct stat> region = status_of(pid, kRegionFd);
     if (!region.ok()) continue;
-    const bool belongs = places.erase(static_cast<HostClaim::Place>(region->st_ino)) > 0 ||
-                         (prints_to(pid, output) && in_our_network(pid));
+    const bool belongs =
+        places.erase(static_cast<HostClaim::Place>(region->st_ino)) > 0 ||
+        ((prints_to(pid, output) || remembers(folder, words[2])) && in_our_network(pid));
     if (!belongs || has_left(pid) || !status_of(pid, kRegionFd).ok()) continue;
     return error(Code::kFailedPrecondition,
                  "the state folder {0} belongs to host '{1}', whose VM {2} is still on this "

@@ -62,7 +62,9 @@ def drain(channel, destination):
         return False
 
     # Only the host can say that it is empty. It reads its templates' files for that.
-    answer = agent.CheckEmpty(messages.Empty(), timeout=3600)
+    # It stays empty only while it is cordoned, so it is asked to check that too.
+    cordon = [("caravan-check-cordon", "yes")]
+    answer = agent.CheckEmpty(messages.Empty(), timeout=3600, metadata=cordon)
     print("it may be switched off" if answer.empty else f"it must not be switched off:\n{answer}")
     return answer.empty
 

@@ -37,6 +37,17 @@ def test_the_example_drains_a_host(cluster, herd):
     assert cluster.placement() == {("b", "running")}
 
 
+def test_a_host_checks_its_cordon_for_a_caller_that_cannot(cluster):
+    cluster.add_host("a")
+    with api_channel(cluster, "a", "operator") as channel:
+        ask = channel.unary_unary("/caravan.api.Agent/CheckEmpty")
+        metadata = [("caravan-check-cordon", "yes")]
+        with pytest.raises(grpc.RpcError, match="is not cordoned"):
+            ask(b"", timeout=30, metadata=metadata)
+        cluster.cli("host", "cordon", "a")
+        assert ask(b"", timeout=30, metadata=metadata) == ask(b"", timeout=30)
+
+
 def test_the_example_fails_if_the_only_copies_stay_in_quarantine(cluster):
     cluster.add_host("a")
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))

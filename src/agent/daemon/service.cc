@@ -202,7 +202,13 @@ grpc::Status Service::CheckEmpty(Context* context, const api::Empty*, api::Empti
   return serve(context, reply, [&]() -> Result<api::Emptiness> {
     if (const Status alone = host_->check_alone(); !alone.ok())
       return Status(Code::kFailedPrecondition, alone.message());
-    return check_empty(*host_, *migrations_, *templates_, *exchange_);
+    api::Emptiness answer = check_empty(*host_, *migrations_, *templates_, *exchange_);
+    if (answer.empty() && context->client_metadata().contains("caravan-check-cordon")) {
+      ASSIGN_OR_RETURN(const HostEntry entry, host_->registry.host(host_->name()));
+      if (!entry.cordoned)
+        return error(Code::kFailedPrecondition, "host {} is not cordoned", host_->name());
+    }
+    return answer;
   });
 }
 

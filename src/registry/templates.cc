@@ -175,30 +175,31 @@ Status wait_for_recovery(Store& store, const Name& read) {
 }
 
 // What must stay true for a live host other than `host` to have those bytes. One that is down may
-// never return.
+// never return, and one that a roll has in hand may be reinstalled.
 Result<std::vector<Condition>> copy_elsewhere(Store& store, const Name& read,
                                               const records::Template& record,
                                               const std::string& host, const Vouches& vouches) {
   const auto is_it = [&](const records::Template& copy) { return same_bytes(copy, record); };
   for (const auto& [other, holding] : read.holdings) {
     if (other == host || std::ranges::none_of(holding.copies(), is_it)) continue;
-    ASSIGN_OR_RETURN(const Snapshot life, store.read({KeyRange::only(keys::alive(other))}));
-    if (life.has(keys::alive(other)) && vouches(other, record)) {
+    const KeyRange hold = KeyRange::only(keys::held(other));
+    ASSIGN_OR_RETURN(const Snapshot life, store.read({KeyRange::only(keys::alive(other)), hold}));
+    if (life.has(keys::alive(other)) && !life.has(hold.begin) && vouches(other, record)) {
       const std::string key = keys::template_holder(read.name, other);
       return std::vector{Condition::equals(key, read.stored.value_of(key)),
-                         Condition::equals(keys::alive(other), life.value_of(keys::alive(other)))};
+                         Condition::equals(keys::alive(other), life.value_of(keys::alive(other))),
+                         Condition::absent(hold)};
     }
   }
   RETURN_IF_ERROR(check_nobody_awaited(
       store,
       fmt::format("tell whether host {} has the last copy of template '{}'", host, read.name),
       host));
-  return error(
-      Code::kFailedPrecondition,
-      "host {0} has the fleet's last copy of template '{1}', not counting hosts that are "
-      "down or have no sound file of it; run `caravan template copy {1} --to HOST` first, or "
-      "delete it for good with --force",
-      host, record.name());
+  return error(Code::kFailedPrecondition,
+               "host {0} has the fleet's last copy of template '{1}', not counting hosts that are "
+               "down or have no sound file of it, or that a roll has in hand; run `caravan "
+               "template copy {1} --to HOST` first, or delete it for good with --force",
+               host, record.name());
 }
 
 }  // namespace

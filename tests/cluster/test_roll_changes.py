@@ -90,6 +90,19 @@ def test_a_host_takes_no_new_template_while_its_hook_runs(cluster, fleet):
     cluster.cli(*create)
 
 
+def test_the_copy_of_a_host_whose_hook_runs_stands_in_for_no_other(cluster, fleet):
+    for host in cluster.add_hosts("a", "b"):
+        cluster.cli("template", "create", "web", "--host", host.name, "--size", "1MiB")
+    held = fleet.hold("a")
+    fleet.roll()
+    wait_until(lambda: "a" in fleet.hooked(), "the hook")
+    delete = ("template", "delete", "web", "--host", "b")
+    assert "last copy" in cluster.cli.error(*delete, expect=FAILED)
+    held.unlink()
+    fleet.wait_for("done")
+    cluster.cli(*delete)
+
+
 def test_a_restore_does_not_offer_a_host_whose_reboot_is_still_to_come(cluster, fleet):
     host = cluster.add_host("a")
     snapshot = cluster.snapshot()

@@ -233,3 +233,22 @@ def test_a_roll_does_not_miss_a_template_of_which_only_untagged_files_were_left(
     with_untagged_files(cluster, 2)
     take(cluster, "a")
     assert roll(cluster, reboot)["state"] == "done"
+
+
+def test_a_roll_that_wipes_the_last_untagged_copy_says_so(cluster):
+    a = cluster.add_host("a", flags=("--label", "rolled=yes"))
+    cluster.add_host("b")
+    older = give(cluster, "a", 1)
+    backup = back_up(a)
+    take(cluster, "a")
+    give(cluster, "b", 2)
+    put_back(a, backup)
+    a.start()
+
+    def reinstall(host):
+        put_back(host, {})
+        host.start()
+
+    status = roll(cluster, reinstall, "--selector", "rolled=yes")
+    assert status["state"] == "incomplete"
+    assert f"last copy of template web@{older}" in status["hosts"][0]["reason"]

@@ -41,3 +41,18 @@ def test_it_is_guarded_and_comes_back_by_itself(cluster, host, image, trouble):
     aside.rename(path)
     wait_until(lambda: any(each["held"] for each in host.show()["templates"]), "the template")
     assert_gives_image(cluster, image)
+
+
+@pytest.mark.parametrize("last", [False, True])
+def test_pruning_drops_the_record_of_a_wiped_file(cluster, host, last):
+    cluster.add_host("b")
+    if not last:
+        cluster.cli("template", "copy", "web", "--to", "b")
+    power_off(host)
+    file_of(host).unlink()
+    host.start()
+    cluster.cli("template", "prune")
+    assert len(host.show()["templates"]) == (1 if last else 0)
+    cluster.cli("template", "prune", "--force")
+    assert cluster.cli("drain", "a")["source_empty"]
+    cluster.cli("template", "create", "web", "--host", "b", "--size", "1MiB")

@@ -152,7 +152,9 @@ Status Templates::remove_if_unused(const std::string& name, bool force, const st
   const Locked locked(host_.lock);
   const Turn state(*this, name);
   if (!state->shelf.empty()) RETURN_IF_ERROR(state->record.report());  // It may have missed a pick.
-  if (const auto own = state->shelf.copy(); !own || own != state->shelf.copy(digest))
+  const records::Holding own = state->shelf.possible_copies();
+  const auto meant = std::ranges::find(own.copies(), false, &records::Template::untagged);
+  if (meant == own.copies().end() || (!digest.empty() && meant->digest() != digest))
     return error(Code::kNotFound, "host {} no longer holds template {}", host_.name(), name);
   state->closed = true;
   if (state->users > 0 || state->shelf.is_mapped()) {

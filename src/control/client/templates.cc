@@ -41,8 +41,8 @@ Result<Templates> unused_on(const Client& client, const api::Host& host) {
       return pool.name() == copy.name() && pool.digest() == copy.digest();
     });
     copy.set_host(host.name());
-    if (!used && !copy.untagged() && (copy.held() || copy.on_disk()))
-      unused.push_back(std::move(copy));
+    const bool recorded = copy.held() || copy.on_disk() || (copy.unreadable() && copy.pages() > 0);
+    if (!used && !copy.untagged() && recorded) unused.push_back(std::move(copy));
   }
   return unused;
 }
@@ -67,7 +67,7 @@ Result<std::optional<std::string>> keeper_of(const Client& client, const Templat
     if (!sound.ok()) unread[host] = sound.status();
     if (sound.value_or(false)) return keeps(holder) ? std::nullopt : std::optional(host);
   }
-  return unused.front().host();
+  return std::ranges::min_element(unused, {}, &api::Template::unreadable)->host();
 }
 
 // The templates that the host's VMs map, or are about to. One that does not answer has none only if
@@ -269,7 +269,10 @@ Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
   Names passed_over;
   for (const auto& [name, unused] : by_name) {
     for (const api::Template& copy : unused) {
-      const bool stays = copy.host() == keepers[name] && !dispensable.contains(name);
+      const bool may_be_last =
+          copy.host() == keepers[name] ||
+          (copy.unreadable() && !is_kept(client, name, copy.host(), copy.digest()).value_or(false));
+      const bool stays = may_be_last && !dispensable.contains(name);
       if (!stays && unread.contains(copy.host())) {
         passed_over.insert(copy.host());
       } else {

@@ -1,5 +1,6 @@
 #include "control/fleet/host_task.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -49,11 +50,11 @@ Status in_quarantine(const api::Migration& migration, const auto& vms) {
 // A holder that is away for its own maintenance will be held to the template when it returns. An
 // agent corrects the registry before it answers, so the last holder to return sees the loss.
 Result<bool> is_with_one_in_service(const Client& client, const api::Roll& roll,
-                                    const std::string& name) {
+                                    const std::string& noted, const std::string& name) {
   for (const api::RollHost& other : roll.hosts()) {
     const bool away =
         other.step() == api::RollHost::SERVICING || other.step() == api::RollHost::RETURNING;
-    if (!away || std::ranges::count(other.templates(), name) == 0) continue;
+    if (!away || std::ranges::count(other.templates(), noted) == 0) continue;
     const Result<AgentClient> agent = client.agent(other.name());
     if (!agent.ok() || agent->get_host().ok()) continue;
     ASSIGN_OR_RETURN(const auto recorded, client.registry().templates_held_by(other.name()));
@@ -65,15 +66,16 @@ Result<bool> is_with_one_in_service(const Client& client, const api::Roll& roll,
 Status check_templates_survive(const Client& client, const std::string& roll,
                                const api::RollHost& host) {
   std::vector<std::string> lost;
-  for (const std::string& name : host.templates()) {
-    if (has_sound_copy(client, host.name(), name)) continue;
+  for (const std::string& noted : host.templates()) {
+    const auto [name, digest] = std::pair<std::string, std::string>(absl::StrSplit(noted, '@'));
+    if (has_sound_copy(client, host.name(), name, digest)) continue;
     // In this order, so that a holder which returns meanwhile is not missed.
     ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client.store(), roll));
     if (api::RollHost* const own = find_host(stored.roll, host.name())) own->clear_templates();
-    ASSIGN_OR_RETURN(const bool away, is_with_one_in_service(client, stored.roll, name));
+    ASSIGN_OR_RETURN(const bool away, is_with_one_in_service(client, stored.roll, noted, name));
     if (away) continue;
-    ASSIGN_OR_RETURN(const bool kept, is_kept(client, name));
-    if (!kept) lost.push_back(name);
+    ASSIGN_OR_RETURN(const bool kept, is_kept(client, name, /*except=*/"", digest));
+    if (!kept) lost.push_back(noted);
   }
   if (lost.empty()) return ok();
   return error(Code::kDataLoss, "{} {}, not counting hosts that are down", kLostLastCopy,

@@ -52,12 +52,15 @@ void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t n
   }
 }
 
-// Those of earlier attempts stay, since the hook of one may have lost them.
+// Those of earlier attempts stay, since the hook of one may have lost them. A copy that its name
+// may not stand for is noted as NAME@DIGEST. One that cannot be read may be back before the hook
+// ends.
 void note_templates(RollHost& member, const api::Host& host) {
   for (const api::Template& image : host.templates()) {
-    if ((image.held() || (image.on_disk() && !image.untagged())) &&
-        std::ranges::count(member.templates(), image.name()) == 0)
-      member.add_templates(image.name());
+    if (!image.held() && !image.on_disk() && !image.unreadable()) continue;
+    const bool disputed = image.untagged() || image.conflicted();
+    const std::string noted = image.name() + (disputed ? "@" + image.digest() : "");
+    if (std::ranges::count(member.templates(), noted) == 0) member.add_templates(noted);
   }
 }
 
@@ -67,6 +70,7 @@ std::string templates_missing(const RollHost& before, const api::Host& now) {
   std::vector<std::string> missing(before.templates().begin(), before.templates().end());
   for (const api::Template& image : now.templates()) {
     if (image.held()) std::erase(missing, image.name());
+    if (image.on_disk()) std::erase(missing, image.name() + "@" + image.digest());
   }
   if (missing.empty()) return "";
   return fmt::format("it no longer holds these templates: {}", fmt::join(missing, ", "));

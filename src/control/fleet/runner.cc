@@ -52,6 +52,16 @@ Status check_ready_for_hook(const std::string& name, const std::vector<api::Host
   return ok();
 }
 
+// An agent does not know which names are conflicted.
+Status mark_conflicts(const Client& client, std::vector<api::Host>& seen) {
+  ASSIGN_OR_RETURN(const auto conflicted, client.registry().conflicted_templates());
+  for (api::Host& host : seen) {
+    for (api::Template& image : *host.mutable_templates())
+      image.set_conflicted(std::ranges::count(conflicted, image.name()) > 0);
+  }
+  return ok();
+}
+
 bool is_open_now(const std::string& window) {
   const Result<Window> parsed = Window::parse(window);
   const int64_t now_ms = unix_ms();
@@ -358,8 +368,10 @@ class Runner {
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
         ending.seen.push_back(*std::move(seen));
     }
-    if (draining && ending.result.ok() && !task.options().exec().empty())
+    if (draining && ending.result.ok() && !task.options().exec().empty()) {
       ending.result = check_ready_for_hook(host.name(), ending.seen);
+      ending.result.Update(mark_conflicts(client_, ending.seen));
+    }
     return ending;
   }
 

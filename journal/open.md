@@ -9,18 +9,14 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **A given-up pipeline can overwrite a later, acknowledged write, with no fault.** A delayed acknowledgement is taken for proof that its connection is still open: `delayed-ack-lets-a-given-up-pipeline-land-last`. These steps lose nothing in 0.1.0.
    After a freeze, its late tail also overwrites a write whose client has stopped sending, since closed connections go by their last byte: `late-tail-of-a-pipeline-overwrites-a-half-closed-write`.
-1. **A renamed host is called empty beside its VMs,** if its state folder was once replaced by a copy. Their locks stay with the old folder: `renamed-host-with-a-moved-state-folder-is-called-empty`.
-1. **`examples/drain.py` says that a host may be switched off, without a cordon of its own:** `example-drain-exits-0-under-a-rolls-cordon`, `example-drain-exits-0-with-no-cordon`.
-1. **A reinstalled host keeps its records of templates that it lacks.** So it takes one while a roll holds it, and the roll loses the last copy: `held-host-takes-a-template-it-once-had`.
-   Its drain also fails for such a copy, which it does not in 0.1.0: `reinstalled-host-cannot-be-drained-for-a-template-it-lacks`.
-1. **A roll does not miss the last copy of an untagged template,** since it goes by names: `roll-loses-the-last-copy-of-a-disputed-template`.
+1. **`examples/drain.py` says that a host may be switched off under a cordon that a roll will lift.** The registry does not tell an agent whose its cordon is: `example-drain-exits-0-under-a-rolls-cordon`.
+1. **A reinstalled host's drain fails for a template that it lacks,** if the other copies were deleted one by one with `--force`. Pruning with `--force`, or deleting it there too, ends that. It has no test.
 1. **`host delete` and `template delete` together remove a last copy,** which 0.1.0 refuses. The deletion's write has no condition on the other holder: `host-delete-races-template-delete`.
 1. **After a restore that forgets a forced revival, the current copy yields to the stale one,** if that one's host reaches the registry first: `comparison-stops-the-current-copy-after-a-restore`.
 1. **A damaged member is believed while the third is empty or down.** As leader it copies itself to the empty one, and the two outvote the sound one: `damaged-leader-outvotes-the-sound-member`. One unanswered comparison ends its dispute: `disputed-member-serves-after-one-silence`.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). It has no test.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). It has no test.
-1. **`--store-file` empties a foreign file that has a store's size and begins with zeros:** `store-file-erases-a-file-of-a-stores-size`.
-1. **An empty setting in `agent.toml` counts as none,** so the agent joins the default fleet. 0.1.0 refuses it: `empty-setting-leads-to-the-default-fleet`.
+1. **`--store-file` empties a foreign file that begins with zeros and has exactly the new store's size,** since 0.1.0 left no mark. Without extended attributes, any store's size will do. It has no test.
 1. **Members that all start with old or empty disks answer from those,** if every host that knows better is silent for the 3 s of the roll call ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)): `KnownDefect.MembersWithOldDisksAwaitAHostThatMissedTheRollCall`.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
 1. **A listed member that is reinstalled with only itself in `--members` answers commands as an empty fleet.** A command does not ask whose cluster has answered: `stray-etcd-member-answers-for-the-fleet`. In 0.1.0 agents stayed with such a member too, which was not checked again.

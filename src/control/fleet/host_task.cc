@@ -191,10 +191,10 @@ Status HostTask::check_empty() const {
   ASSIGN_OR_RETURN(const api::Emptiness said, agent.check_empty());
   if (said.empty()) return ok();
   if (!said.unsaved_templates().empty()) {
-    return error(
-        Code::kFailedPrecondition,
-        "the last copy of template {} is not safe on its disk; see `caravan template list`",
-        fmt::join(said.unsaved_templates(), ", "));
+    return error(Code::kFailedPrecondition,
+                 "the last copy of template {} is not safe on its disk, so a reboot would lose it; "
+                 "see `caravan template list`",
+                 fmt::join(said.unsaved_templates(), ", "));
   }
   return error(Code::kFailedPrecondition,
                "it still has {} VMs, or copies of them, and {} migrations on their way in; see "

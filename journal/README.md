@@ -54,7 +54,7 @@ so each file also names a test that is.
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |
 | [checks.md](checks.md) | What the independent checks ran, and what they found |
-| [refused-work.md](refused-work.md) | The work on QEMU guests and on speed that was taken out again |
+| [refused-work.md](refused-work.md) | The features and the speed work that were taken out again. Their entries below stay. |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes since 411e67d cost in speed |
 | [suite.md](suite.md) | How the suite's stages share the processors |
 | [member.md](member.md) | A member of etcd that looks after itself: forming, old disks, restores and upkeep |
@@ -91,5 +91,8 @@ so each file also names a test that is.
 | [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
 | [reading-the-manuals.md](reading-the-manuals.md) | The code against the documents of what it relies on |
 | [races-in-fault-tests.md](races-in-fault-tests.md), [races-in-command-tests.md](races-in-command-tests.md) | The races of the tests on real processes |
+| [order-of-writes.md](order-of-writes.md) | One rule for every place where a client's write can wait |
+| [switching-off.md](switching-off.md) | Who may say that a host can be switched off |
+| [unreadable-templates.md](unreadable-templates.md) | Why a failed read of a template is no verdict |
 | [bugs.md](bugs.md) | Each bug that was found up to 411e67d |
 | `bug-*.md` | One file for each later bug: how it showed, its cause, its fix, its test, and what the fix cost |

@@ -62,3 +62,14 @@ So on a busy machine a test slowed far more than the drain that it was racing. W
 
 The C++ tests ran 24 times on six busy cores, and one run failed, by a leak after its test had passed. OpenSSL's exit handler had run while gRPC's threads were ending, so they never freed their random generators.
 With a slower allocator that happened in 14 of 120 runs. The tests now end as the command line does, with a leak check and no exit handlers, and it happened in none of 96.
+
+## The stages run in turn again
+
+All four runs of CI with overlapped stages failed, so the goal of 20 minutes was given up. `tests/stages.mk` is last in fdb27b37. No test on a real clock has a compiler, the lint or a planted bug beside it now.
+There are 10 workers on 32 cores, and 8 under a sanitizer. A failed run ends with each failed test and its assertion.
+
+Two runs of the release cluster tests, at loads of 50 to 300, each took about 20 minutes. One test lost a race in one of them: `test_the_upgrade_waits_while_a_member_is_or_may_be_a_bare_etcd` asked a member that served but did not work yet.
+It now waits for that state. Every other failure had a fixed cause in a change of that day.
+
+`LumenfieldOnALongLink` stalls for 91.0 ms, where its limit is 90. We first suspected the registry or the new order of writes. But 0.1.0 gives 72 to 103 ms over seeds 1 to 20, and passes 90 in seven of them, while this code gives 74 to 91 ms over seeds 1 to 8.
+So the limit had held by its seed. The limit and the seed stay, and that assertion is expected to fail.

@@ -1,5 +1,5 @@
 caravan_proto(etcd)
-caravan_proto(generation)
+caravan_proto(generation USES caravan::records_proto)
 caravan_proto(inventory USES caravan::records_proto)
 caravan_proto(calls GRPC USES caravan::generation_proto caravan::inventory_proto)
 caravan_proto(store GRPC)

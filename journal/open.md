@@ -7,11 +7,10 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
-1. **A given-up pipeline can overwrite a later, acknowledged write, with no fault.** A delayed acknowledgement is taken for proof that its connection is still open: `delayed-ack-lets-a-given-up-pipeline-land-last`. These steps lose nothing in 0.1.0.
-   After a freeze, its late tail also overwrites a write whose client has stopped sending, since closed connections go by their last byte: `late-tail-of-a-pipeline-overwrites-a-half-closed-write`.
 1. **`examples/drain.py` says that a host may be switched off under a cordon that a roll will lift.** The registry does not tell an agent whose its cordon is: `example-drain-exits-0-under-a-rolls-cordon`.
+1. **A repeated `--etcd` or `--certs` takes the last value,** where other repeats are refused. It has no test.
+1. **A host that gets a new name and a new state folder at once counts as a second host,** so its drain ignores the older VMs. It has no test.
 1. **A reinstalled host's drain fails for a template that it lacks,** if the other copies were deleted one by one with `--force`. Pruning with `--force`, or deleting it there too, ends that. It has no test.
-1. **`host delete` and `template delete` together remove a last copy,** which 0.1.0 refuses. The deletion's write has no condition on the other holder: `host-delete-races-template-delete`.
 1. **After a restore that forgets a forced revival, the current copy yields to the stale one,** if that one's host reaches the registry first: `comparison-stops-the-current-copy-after-a-restore`.
 1. **A damaged member is believed while the third is empty or down.** As leader it copies itself to the empty one, and the two outvote the sound one: `damaged-leader-outvotes-the-sound-member`. One unanswered comparison ends its dispute: `disputed-member-serves-after-one-silence`.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). It has no test.
@@ -102,16 +101,13 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A client is stranded or held up
 
-1. **redis-py's cluster clients can fail at a move, some for good.** Redirections are counted for each request, over all clients: `second-cluster-client-is-stranded-by-a-move`, `asyncio-clients-with-equal-requests-fail-at-a-move`.
-   An asyncio client is left with only the old address: `idle-asyncio-client-is-stranded-by-a-move`. The first and the last pass on 0.1.0.
-1. **A recall closes a pipeline whose requests arrive one by one:** `recall-closes-a-pipeline-halfway`. It passes on 0.1.0.
-1. **A client that reads its replies slowly holds others' writes up for 500 ms at a time:** `slow-reader-holds-up-every-write`. It passes on 0.1.0.
 
 ### A VM is silent for too long, or a group is parted
 
 1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
    ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
-1. **redis-py's asyncio `RedisCluster` fails its first command after each move.** See [the entry](bug-cluster-clients-miss-a-move.md): `test_asyncios_cluster_client_follows_each_move`.
+1. **redis-py's asyncio `RedisCluster` fails its first command after each move.** See [the entry](bug-cluster-clients-miss-a-move.md): `test_asyncios_cluster_client_follows_each_move`, `asyncio-clients-with-equal-requests-fail-at-a-move`.
+1. **On a link of 30 ms, the worst stall can pass the 90 ms that its test allows,** as it does in 0.1.0 with other seeds ([suite.md](suite.md)): `Outcome.IsWithinItsLimits/LumenfieldOnALongLink`.
 1. **A recall cuts short a pipeline of equal requests that come one by one, or one that goes on for 5 s.** See [the entry](bug-recall-closes-a-pipeline.md): `Order.KnownDefectSoIsOneOfEqualRequests`.
 1. **After eight minutes in doubt, an old address does not answer `MOVED` after the commit.** The news of a commit does not say how old it is, so to renew the redirection on it could name another VM's address
    ([bug-no-redirect-after-long-doubt.md](bug-no-redirect-after-long-doubt.md)). The test is `KnownDefect.AnOldAddressRedirectsAfterNineMinutesInDoubt`.

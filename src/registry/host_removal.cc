@@ -65,7 +65,8 @@ class Remover {
     if (!as_seen || generation_in(now).id() != removal_.generation ||
         !std::ranges::equal(owned, left_, same_place)) {
       return error(Code::kFailedPrecondition,
-                   "host {0} has returned or changed meanwhile; see `caravan host show {0}`",
+                   "host {0} has returned or changed meanwhile, or another holder of its templates "
+                   "has; see `caravan host show {0}`",
                    host_);
     }
     RETURN_IF_ERROR(ownership.settle(store_, left_));
@@ -110,6 +111,7 @@ class Remover {
          {KeyRange::only(keys::incarnation(host_)), KeyRange::under(keys::template_on(host_)),
           KeyRange::under(keys::finding_on(host_)), KeyRange::under(keys::claim(host_))})
       all.push_back(Condition::not_written_since(range, removal_.since));
+    all.insert(all.end(), removal_.grounds.begin(), removal_.grounds.end());
     return all;
   }
 

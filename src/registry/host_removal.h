@@ -18,6 +18,7 @@ struct HostRemoval {
   std::vector<records::Vm> vms;      // All that it owns, in the order of their names.
   // By a VM's name, the host on which it is to be recorded. The others are deleted.
   std::map<std::string, std::string> heirs;
+  std::vector<Condition> grounds;  // What must still hold of other hosts.
 };
 
 // Forgets the host with its VMs and templates, and takes its next incarnation, so that an agent

@@ -38,6 +38,24 @@ def test_vms_that_come_to_a_host_while_its_deletion_stands_still_stay(cluster, g
     assert cluster.placement() == {("a", "running")}
 
 
+def test_a_deletion_fails_if_its_hosts_copy_has_become_the_last(cluster, gate, tmp_path):
+    a, _ = cluster.add_hosts("a", "b")
+    cluster.cli("template", "create", "web", "--host", "a", "--size", "1MiB")
+    cluster.cli("template", "copy", "web", "--to", "b")
+    a.kill_agent(signal.SIGTERM)
+    # Its last read before the write begins with all of the host's own keys, and its findings.
+    gate.close_at(rb"(?s)/caravan/hosts/a/\xff.*/caravan/findings-on/a/")
+    with cluster.cli.daemon(tmp_path, "host", "delete", "a", "--etcd", gate.url) as deletion:
+        gate.wait_until_closed()
+        deletion.freeze()
+        cluster.cli("template", "delete", "web", "--host", "b", "--force")
+        gate.open()
+        deletion.thaw()
+        wait_until(lambda: not deletion.running(), "the deletion to end")
+        assert deletion.exit_code() == FAILED
+    assert [host["name"] for host in cluster.cli("host", "list")] == ["a", "b"]
+
+
 def test_a_host_that_has_been_back_since_the_order_is_not_deleted(cluster, gate, tmp_path):
     a = cluster.add_host("a")
     a.kill_agent(signal.SIGTERM)

@@ -48,6 +48,7 @@ struct Estate {
   std::map<std::pair<uint64_t, uint64_t>, std::string> heirs;
   std::set<std::string> entrusted;  // The names of those VMs.
   Losses losses;
+  std::vector<Condition> copies_stay;  // Those of its templates that other hosts have.
 };
 
 // Whether the host has a copy of one of its VMs that the migration has yet to settle or has left in
@@ -142,7 +143,16 @@ Result<Estate> estate_of(const Client& client, const std::string& name) {
     if (std::ranges::count(vms, vm) == 0) vms.push_back(vm);
   }
 
-  ASSIGN_OR_RETURN(estate.losses.templates, last_copies_on(client, name));
+  ASSIGN_OR_RETURN(const Snapshot before,
+                   client.store().read({KeyRange::only(keys::generation())}));
+  ASSIGN_OR_RETURN(const LastCopies last, last_copies_on(client, name));
+  estate.losses.templates.assign(last.names.begin(), last.names.end());
+  // The first key is written when a host drops a template, and the second when it is deleted.
+  for (const std::string& holder : last.other_holders) {
+    for (const auto key : {keys::removals, keys::incarnation})
+      estate.copies_stay.push_back(
+          Condition::not_written_since(KeyRange::only(key(holder)), before.revision));
+  }
   return estate;
 }
 
@@ -214,6 +224,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
 
   HostRemoval removal{name, client.operator_name(), before.revision, generation_in(before).id(),
                       estate.vms};
+  if (!force) removal.grounds = estate.copies_stay;
   // A copy in quarantine goes with the host, but its VM is not lost if the heir has the record.
   for (const records::Vm& vm : estate.vms) {
     const auto heir = estate.heirs.find({vm.uid(), vm.epoch()});

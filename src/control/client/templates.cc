@@ -29,6 +29,17 @@ Result<bool> reads_sound_copy(const Client& client, const std::string& host,
   });
 }
 
+Result<std::optional<std::string>> sound_holder(const Client& client, const std::string& name,
+                                                const std::string& except,
+                                                const std::string& digest) {
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, client.registry().holders_of(name));
+  for (const HostEntry& holder : holders) {
+    const std::string& host = holder.record.name();
+    if (host != except && has_sound_copy(client, host, name, digest)) return host;
+  }
+  return std::nullopt;
+}
+
 Result<Templates> unused_on(const Client& client, const api::Host& host) {
   const AgentClient agent = client.agent(host);
   ASSIGN_OR_RETURN(const api::Host figures, agent.get_host());
@@ -200,30 +211,27 @@ bool has_sound_copy(const Client& client, const std::string& host, const std::st
 
 Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except,
                      const std::string& digest) {
-  ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, client.registry().holders_of(name));
-  return std::ranges::any_of(holders, [&](const HostEntry& holder) {
-    return holder.record.name() != except &&
-           has_sound_copy(client, holder.record.name(), name, digest);
-  });
+  ASSIGN_OR_RETURN(const auto holder, sound_holder(client, name, except, digest));
+  return holder.has_value();
 }
 
-Result<std::vector<std::string>> last_copies_on(const Client& client, const std::string& host) {
+Result<LastCopies> last_copies_on(const Client& client, const std::string& host) {
+  LastCopies last;
+  const auto look_for = [&](const auto& copy) -> Status {
+    ASSIGN_OR_RETURN(const auto holder, sound_holder(client, copy.name(), host, copy.digest()));
+    (holder ? last.other_holders : last.names).insert(holder.value_or(copy.name()));
+    return ok();
+  };
   ASSIGN_OR_RETURN(const auto recorded, recorded_on(client, host));
-  Names last;
-  for (const records::Template& copy : recorded) {
-    ASSIGN_OR_RETURN(const bool kept, is_kept(client, copy.name(), host, copy.digest()));
-    if (!kept) last.insert(copy.name());
-  }
+  for (const records::Template& copy : recorded) RETURN_IF_ERROR(look_for(copy));
   // A file that has never been read is on no record.
   const Result<HostEntry> entry = client.registry().host(host);
   if (absl::IsUnavailable(entry.status())) return entry.status();
   for (const api::Host figures = entry.value_or(HostEntry()).figures;
        const api::Template& file : figures.templates()) {
-    if (!file.unreadable()) continue;
-    ASSIGN_OR_RETURN(const bool kept, is_kept(client, file.name(), host, file.digest()));
-    if (!kept) last.insert(file.name());
+    if (file.unreadable()) RETURN_IF_ERROR(look_for(file));
   }
-  return std::vector(last.begin(), last.end());
+  return last;
 }
 
 Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {

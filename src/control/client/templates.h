@@ -2,6 +2,7 @@
 
 // Templates across the fleet. Their bytes go from host to host, and never through here.
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,8 +30,13 @@ bool has_sound_copy(const Client& client, const std::string& host, const std::st
 // Whether any host but `except` has one.
 Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except = "",
                      const std::string& digest = "");
-// The names under which the registry gives that host some bytes of which no other has a sound copy.
-Result<std::vector<std::string>> last_copies_on(const Client& client, const std::string& host);
+
+struct LastCopies {
+  // Those under which the registry gives a host some bytes of which no other has a sound copy.
+  std::set<std::string> names;
+  std::set<std::string> other_holders;  // The hosts that have vouched for the rest.
+};
+Result<LastCopies> last_copies_on(const Client& client, const std::string& host);
 
 struct PruneOrder {
   std::string host;  // Empty is any.

@@ -20,7 +20,6 @@ TIMED = {
     "cancelled-pause-lands-after-a-confirmed-resume",
     "damaged-leader-outvotes-the-sound-member",
     "deep-queue-breaks-a-lent-vms-requests",
-    "delayed-ack-lets-a-given-up-pipeline-land-last",
     "drain-calls-a-vm-lost-that-another-has-just-moved",
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",

@@ -491,3 +491,22 @@ The guests of `test_clients.py` now come to rest after 20 s. An independent chec
 After the last fix to the programs, at `e3852bdc`, both checks ran on fresh seeds at a load of about 100, and neither found a broken promise. The saved check had 5 trials, with 40 migrations, 51 faults and 816,876 requests.
 The copy, with local drains as a fifth kind, had 3 trials, with 30 episodes, 55 faults and 344,020 requests.
 The timeline and the page were checked only by reading.
+
+## The registry without the features, and the worst losses
+
+Three independent checks took fdb27b37 for up to an hour each, and three more then tried to break the fixes. The machine's load was 50 to 300.
+
+| part | what was run | finds |
+| --- | --- | ---: |
+| The core | 14 churn trials, 95 episodes of members' crashes, bad disks and restores, and 142 interrupted commits | 7 |
+| The operator's tools | Upgrades from 0.1.0, also interrupted, and 32 rounds of restores and wipes | 10 |
+| The record, against all 88 promises, many in part | 73 trials, with 1,557 migrations, 2,548 faults and 13.0 million requests | 4 |
+| The fixes for clients and the package | Real libraries across recalls, and twelve operations of systemd and dpkg | 7 |
+| The fixes for templates, drains and command lines | Variations of the known cases, and 99 variants of files | 8 |
+| The fixes for deletions, revivals and members | 25 rounds of members' restarts, 23 moves of a revived VM, and 8 churn trials | 6 |
+
+Two of the first 21 were found twice, and the scripts of all of them now hold. Of the later 21, eight were caused by the fixes. Those eight scripts hold now, though two leave a remnant. [open.md](open.md) has all that is open.
+Nobody has tried to break the second set of fixes, those of the upgrade, or the engine's.
+
+Some changed tests have had no second reader. The fault suite allows exit code 5 whenever the source is silent, since only its agent can call it empty. The simulator expects no stall figure after a quarantine, and several of its scripts were staged anew.
+The tests of a hung disk, a wiped host's template and a store file of another size follow the new behaviour.

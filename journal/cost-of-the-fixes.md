@@ -60,3 +60,5 @@ These runs of `caravan bench` alternated between 0.1.0 and 4fcaddb0, with TLS, o
 The machine's own host took 0.3 cores in the runs of 1.54 and 1.57 s, and 2.2 in that of 1.82 s. So the unshaped drain may be a few per cent slower, and we did not look for the cause.
 
 In the same runs, a deadline's first forecast took 0.63 to 0.65 s for lumenfield at 1/64, and 2.2 to 2.3 s for sandboxes at 1/16, where the goal is 2 s. That crowd has a floor of 1.26 s, and had not all left after 10 s.
+
+Those are the only runs of the registry beside 0.1.0. An attempt to time the tree without the features failed in its build, which showed a missing dependency between two generated files.

@@ -4,8 +4,7 @@
 
 **The cause.** A connection that had been sent on was closed behind the first request that came alone.
 
-**The fix.** It is closed only when such a request repeats the one that was just sent back, as from a client that has read `MOVED` and kept its connection, or after 5 s.
+**A fix that was undone.** b3304db9 closed it only at a repeated request, or after 5 s. A client that keeps its connection and sends other requests was then answered nothing but `MOVED` for those 5 s, though the VM ran.
+Four tests of the fault suite failed on that silence, two of them with 5.70 s. That breaks P4, and is worse than a closed connection whose requests were not executed.
 
-**What it cost.** Such a client needs one more try. A pipeline of equal requests that come one by one, or one that lasts over 5 s, is still cut short. Never to close would strand clients that keep their connections.
-
-**The tests.** `Order.APipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd`. `Order.KnownDefectSoIsOneOfEqualRequests` shows what is open.
+**It is open.** Release 0.1.0 answers such a pipeline, but can reorder it. `Order.KnownDefectAPipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd` shows it. Clients that stay on the source until the commit would have neither bug.

@@ -61,4 +61,15 @@ The machine's own host took 0.3 cores in the runs of 1.54 and 1.57 s, and 2.2 in
 
 In the same runs, a deadline's first forecast took 0.63 to 0.65 s for lumenfield at 1/64, and 2.2 to 2.3 s for sandboxes at 1/16, where the goal is 2 s. That crowd has a floor of 1.26 s, and had not all left after 10 s.
 
-Those are the only runs of the registry beside 0.1.0. An attempt to time the tree without the features failed in its build, which showed a missing dependency between two generated files.
+## The registry without the features
+
+These runs of `caravan bench scenarios/lumenfield.toml --scale 1/64` alternated between 0.1.0 and e3f1ce8c, with TLS, on a quiet machine of 32 AMD EPYC cores. Each drain was verified.
+
+| | 0.1.0 | e3f1ce8c |
+| --- | --- | --- |
+| time at 1 Gbit/s, s | 10.447, 10.443, 10.451 | 10.483, 10.468, 10.477 |
+| its worst stall, ms | 8.8, 7.9, 9.5 | 11.3, 9.1, 8.4 |
+| time unshaped, s | 0.482, 0.533, 0.503 | 0.477, 0.542, 0.457 |
+| its worst stall, ms | 13.0, 22.4, 18.2 | 26.6, 18.7, 17.8 |
+
+So the registry and the fixes together cost a drain about 30 ms at 1 Gbit/s, and nothing that these runs can show without a limit.

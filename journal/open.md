@@ -108,7 +108,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
    ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
 1. **redis-py's asyncio `RedisCluster` fails its first command after each move.** See [the entry](bug-cluster-clients-miss-a-move.md): `test_asyncios_cluster_client_follows_each_move`, `asyncio-clients-with-equal-requests-fail-at-a-move`.
 1. **On a link of 30 ms, the worst stall can pass the 90 ms that its test allows,** as it does in 0.1.0 with other seeds ([suite.md](suite.md)): `Outcome.IsWithinItsLimits/LumenfieldOnALongLink`.
-1. **A recall cuts short a pipeline of equal requests that come one by one, or one that goes on for 5 s.** See [the entry](bug-recall-closes-a-pipeline.md): `Order.KnownDefectSoIsOneOfEqualRequests`.
+1. **A recall cuts short a pipeline whose requests come one by one, or one that goes on for 5 s.** Release 0.1.0 does not. See [the entry](bug-recall-closes-a-pipeline.md): `Order.KnownDefectAPipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd`.
 1. **After eight minutes in doubt, an old address does not answer `MOVED` after the commit.** The news of a commit does not say how old it is, so to renew the redirection on it could name another VM's address
    ([bug-no-redirect-after-long-doubt.md](bug-no-redirect-after-long-doubt.md)). The test is `KnownDefect.AnOldAddressRedirectsAfterNineMinutesInDoubt`.
 1. **Without an agent, a write to a page that was once shared waits, although it needs no frame.** Nothing lifts the page's protection when the others have gone

@@ -66,7 +66,7 @@ With a slower allocator that happened in 14 of 120 runs. The tests now end as th
 ## The stages run in turn again
 
 All four runs of CI with overlapped stages failed, so the goal of 20 minutes was given up. `tests/stages.mk` is last in fdb27b37. No test on a real clock has a compiler, the lint or a planted bug beside it now.
-There are 16 workers on 32 cores, and 8 under a sanitizer. A failed run ends with each failed test and its assertion.
+There are 10 workers on 32 cores, and 8 under a sanitizer. A failed run ends with each failed test and its assertion.
 
 Two runs of the release cluster tests, at loads of 50 to 300, each took about 20 minutes. One test lost a race in one of them: `test_the_upgrade_waits_while_a_member_is_or_may_be_a_bare_etcd` asked a member that served but did not work yet.
 It now waits for that state. Every other failure had a fixed cause in a change of that day.

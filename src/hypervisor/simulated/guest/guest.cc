@@ -300,16 +300,14 @@ std::optional<Reply> Guest::serve(Client& client) {
 
 // Sends a client to the guest's own address. After any MOVED, a request may have been sent behind
 // one that the client has yet to repeat, and only a new connection shows that it was not. A client
-// that repeats its request on this one instead is made to connect again by a close.
+// that ignores this answer gets one by the close, which is put where it is unlikely to break a
+// request.
 Reply Guest::tell_to_reconnect(Client& client) {
   const Connection& connection = client.connection;
   client.told_to_reconnect_at = std::min(client.told_to_reconnect_at, now_);
-  const Request& request = *connection.request();
-  const bool repeats = std::exchange(client.sent_back, request.words) == request.words &&
-                       !connection.follows_another();
-  Reply reply = redirect(request, address_);
-  reply.last =
-      !connection.has_more() && (repeats || now_ >= client.told_to_reconnect_at + kPipelineTime);
+  Reply reply = redirect(*connection.request(), address_);
+  reply.last = !connection.has_more() && (!connection.follows_another() ||
+                                          now_ >= client.told_to_reconnect_at + kPipelineTime);
   return reply;
 }
 

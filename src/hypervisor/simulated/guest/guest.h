@@ -5,9 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
-#include <string>
 #include <utility>
-#include <vector>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -67,7 +65,6 @@ class Guest {
     Instant open_until{};          // Its connection's, as of the last run().
     Instant stuck_since = kNever;  // It is backed up, and cannot go on although it is its turn.
     Instant told_to_reconnect_at = kNever;  // For the first time.
-    std::vector<std::string> sent_back;     // The last request that was answered so.
   };
 
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);

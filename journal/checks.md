@@ -505,7 +505,7 @@ Three independent checks took fdb27b37 for up to an hour each, and three more th
 | The fixes for templates, drains and command lines | Variations of the known cases, and 99 variants of files | 8 |
 | The fixes for deletions, revivals and members | 25 rounds of members' restarts, 23 moves of a revived VM, and 8 churn trials | 6 |
 
-Two of the first 21 were found twice, and the scripts of all of them now hold. Of the later 21, eight were caused by the fixes. Those eight scripts hold now, though two leave a remnant. [open.md](open.md) has all that is open.
+Two of the first 21 were found twice, and the scripts of all of them now hold. Of the later 21, eight were caused by the fixes. Seven of those scripts hold now, one with a remnant, and [the fix of the eighth was undone](bug-recall-closes-a-pipeline.md). [open.md](open.md) has all that is open.
 Nobody has tried to break the second set of fixes, those of the upgrade, or the engine's.
 
 Some changed tests have had no second reader. The fault suite allows exit code 5 whenever the source is silent, since only its agent can call it empty. The simulator expects no stall figure after a quarantine, and several of its scripts were staged anew.

@@ -107,6 +107,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
    ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
 1. **redis-py's asyncio `RedisCluster` fails its first command after each move.** See [the entry](bug-cluster-clients-miss-a-move.md): `test_asyncios_cluster_client_follows_each_move`, `asyncio-clients-with-equal-requests-fail-at-a-move`.
+1. **Under a planner that answers at random, a slow guest stands still for 5.02 s,** where P10 allows 5. It was lent again 0.3 s after it had come home. The cause was not traced further: seed 1000 of `Simulation.APlannerCanCostOnlyTime`.
+1. **A host that lies as it rejoins can have a made-up host awaited,** since the registry believes the neighbours in its memo. `etcd recovery --give-up` ends that: seed 7838 of `Simulation.EveryPromiseHolds`.
 1. **On a link of 30 ms, the worst stall can pass the 90 ms that its test allows,** as it does in 0.1.0 with other seeds ([suite.md](suite.md)): `Outcome.IsWithinItsLimits/LumenfieldOnALongLink`.
 1. **A recall cuts short a pipeline whose requests come one by one, or one that goes on for 5 s.** Release 0.1.0 does not. See [the entry](bug-recall-closes-a-pipeline.md): `Order.KnownDefectAPipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd`.
 1. **After eight minutes in doubt, an old address does not answer `MOVED` after the commit.** The news of a commit does not say how old it is, so to renew the redirection on it could name another VM's address

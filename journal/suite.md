@@ -73,3 +73,5 @@ It now waits for that state. Every other failure had a fixed cause in a change o
 
 `LumenfieldOnALongLink` stalls for 91.0 ms, where its limit is 90. We first suspected the registry or the new order of writes. But 0.1.0 gives 72 to 103 ms over seeds 1 to 20, and passes 90 in seven of them, while this code gives 74 to 91 ms over seeds 1 to 8.
 So the limit had held by its seed. The limit and the seed stay, and that assertion is expected to fail.
+
+`test_a_dump_gives_way_before_a_migration_that_began_after_it` once froze its VM in the middle of a step, so the dump was rightly refused. It now freezes the VM while that is paused.

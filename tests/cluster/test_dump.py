@@ -45,8 +45,10 @@ def test_a_vm_runs_and_moves_while_its_dump_waits_which_is_still_of_one_moment(c
     host, vm = make_busy_vm(cluster, "256MiB", "--paused")
     cluster.add_host("b")
     before, frames = cluster.cli.run("vm", "dump", "x").stdout, host.show()["frames_used"]
+    cluster.cli("vm", "pause", "x")  # One that is frozen in the middle of a step cannot be dumped.
     os.kill(vm["pid"], signal.SIGSTOP)
     wait_until(lambda: process_state(vm["pid"]) == "T", "the VM to freeze")
+    cluster.cli("vm", "resume", "x")
     cluster.cli("vm", "resume", "x")
     with stalled_dump(cluster) as dump:
         os.kill(vm["pid"], signal.SIGCONT)
@@ -109,8 +111,10 @@ def migrates(cluster, *flags):
 def test_a_dump_gives_way_before_a_migration_that_began_after_it(cluster):
     host, vm = make_busy_vm(cluster, 96 * MIB)
     add_vm_to_arrive(cluster, 16 * MIB)
+    cluster.cli("vm", "pause", "x")  # One that is frozen in the middle of a step cannot be dumped.
     os.kill(vm["pid"], signal.SIGSTOP)
     wait_until(lambda: process_state(vm["pid"]) == "T", "the VM to freeze")
+    cluster.cli("vm", "resume", "x")
     with stalled_dump(cluster) as dump:
         id = cluster.begin("migrate", "y", "--to", "a", "--bandwidth", "1mbit")
         cluster.wait_for_migration(id, lambda status: status["state"] == "copying")

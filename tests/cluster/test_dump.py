@@ -45,10 +45,8 @@ def test_a_vm_runs_and_moves_while_its_dump_waits_which_is_still_of_one_moment(c
     host, vm = make_busy_vm(cluster, "256MiB", "--paused")
     cluster.add_host("b")
     before, frames = cluster.cli.run("vm", "dump", "x").stdout, host.show()["frames_used"]
-    cluster.cli("vm", "pause", "x")  # One that is frozen in the middle of a step cannot be dumped.
     os.kill(vm["pid"], signal.SIGSTOP)
     wait_until(lambda: process_state(vm["pid"]) == "T", "the VM to freeze")
-    cluster.cli("vm", "resume", "x")
     cluster.cli("vm", "resume", "x")
     with stalled_dump(cluster) as dump:
         os.kill(vm["pid"], signal.SIGCONT)

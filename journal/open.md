@@ -8,6 +8,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### Something can be lost, or an old disk is believed
 
 1. **`examples/drain.py` says that a host may be switched off under a cordon that a roll will lift.** The registry does not tell an agent whose its cordon is: `example-drain-exits-0-under-a-rolls-cordon`.
+1. **An `operator.toml` in a folder that the user cannot enter is passed over,** as in 0.1.0, since to refuse shut out users with another's `HOME`. It has no test.
 1. **A repeated `--etcd` or `--certs` takes the last value,** where other repeats are refused. It has no test.
 1. **A host that gets a new name and a new state folder at once counts as a second host,** so its drain ignores the older VMs. It has no test.
 1. **A reinstalled host's drain fails for a template that it lacks,** if the other copies were deleted one by one with `--force`. Pruning with `--force`, or deleting it there too, ends that. It has no test.

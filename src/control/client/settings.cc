@@ -27,10 +27,13 @@ fs::path caravan_home() {
   return home.empty() ? users_folder("XDG_STATE_HOME", ".local/state") : home;
 }
 
-// A link that leads nowhere, or a folder that is closed to us, may hide another cluster's settings.
+// A link that leads nowhere may hide another cluster's settings. A folder that is closed to us is
+// another user's, as when HOME has outlasted a change of user.
 bool may_be_there(const fs::path& path) {
   std::error_code unknown;
-  return fs::symlink_status(path, unknown).type() != fs::file_type::not_found ||
+  const fs::file_type type = fs::symlink_status(path, unknown).type();
+  if (unknown == std::errc::permission_denied) return false;
+  return type != fs::file_type::not_found ||
          (fs::is_symlink(path.parent_path(), unknown) && !fs::exists(path.parent_path(), unknown));
 }
 

@@ -31,6 +31,7 @@
 //   vms-on/~/UID              an epoch and a name: a revival has passed over every copy up to that
 //   overruled/UID/NAME        a generation: a revival or a deletion has passed over the
 //                             copy of any host that has yet to speak in that
+//   guessed/UID               records::Vm, as the deletion of its host recorded it on a peer
 //   findings/NAME/HOST        records::Finding; see inventory.h
 //   findings-on/HOST/NAME     an index of those, with the same value
 //
@@ -119,6 +120,7 @@ inline std::string vms_on() { return "/caravan/vms-on/"; }
 inline std::string vm_on(Name host, Name name = "") { return vms_on() + host + "/" + name; }
 inline std::string displaced(Name uid = "") { return vms_on() + "~/" + uid; }
 inline std::string overruled(Name uid = "") { return "/caravan/overruled/" + uid; }
+inline std::string guessed(Name uid) { return "/caravan/guessed/" + uid; }
 inline std::string findings() { return "/caravan/findings/"; }
 inline std::string finding(Name vm, Name host = "") { return findings() + vm + "/" + host; }
 inline std::string findings_on() { return "/caravan/findings-on/"; }

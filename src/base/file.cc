@@ -39,6 +39,24 @@ Result<Fd> open_file(const std::string& path, int flags, int mode) {
   return file;
 }
 
+Result<std::vector<fs::path>> list_folder(const fs::path& path) {
+  std::vector<fs::path> entries;
+  std::error_code failure;
+  for (fs::directory_iterator entry(path, failure), end; !failure && entry != end;
+       entry.increment(failure)) {
+    entries.push_back(entry->path());
+  }
+  if (failure) return with_errno(failure.value(), "cannot list " + path.string());
+  std::ranges::sort(entries);
+  return entries;
+}
+
+fs::path absolute_path(const fs::path& path) {
+  std::error_code failure;
+  const fs::path whole = fs::absolute(path, failure);
+  return failure ? path : whole;
+}
+
 Result<std::string> read_file(const fs::path& path, size_t most_bytes) {
   std::ifstream file(path, std::ios::binary);
   std::string bytes(most_bytes, '\0');
@@ -51,11 +69,11 @@ Result<std::string> read_file(const fs::path& path, size_t most_bytes) {
 Status make_folder(const fs::path& path) {
   std::error_code failure;
   fs::create_directories(path, failure);
-  return failure ? invalid("cannot make {}: {}", path.string(), failure.message()) : ok();
+  return failure ? as_invalid(with_errno(failure.value(), "cannot make " + path.string())) : ok();
 }
 
 Result<fs::path> make_unique_folder(const fs::path& parent, std::string_view prefix) {
-  std::string path = fs::absolute(parent) / fmt::format("{}XXXXXX", prefix);
+  std::string path = absolute_path(parent) / fmt::format("{}XXXXXX", prefix);
   if (::mkdtemp(path.data()) != nullptr) return fs::path(path);
   return as_invalid(os_error("cannot make a folder in {}", parent.string()));
 }

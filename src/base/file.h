@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include <vector>
 #include "base/status.h"
 
 namespace caravan {
@@ -34,7 +35,12 @@ class Fd {
 // open(2), with O_CLOEXEC.
 Result<Fd> open_file(const std::string& path, int flags, int mode = 0600);
 
-// These three are for paths that a user gave, so their failures are INVALID_ARGUMENT.
+// What is in a folder, in order. The library's own ways throw.
+Result<std::vector<std::filesystem::path>> list_folder(const std::filesystem::path& path);
+// As it is if the working folder is gone, so that whoever uses it gets the error.
+std::filesystem::path absolute_path(const std::filesystem::path& path);
+
+// These three are for paths that a user gave, so their failures go through `as_invalid`.
 
 // Stops after `most_bytes`. It may be a pipe.
 Result<std::string> read_file(const std::filesystem::path& path, size_t most_bytes);

@@ -15,7 +15,8 @@
 #include <fstream>
 #include <optional>
 
-#include "base/check.h"
+#include <algorithm>
+#include "base/insist.h"
 #include "base/number.h"
 
 namespace caravan {
@@ -58,14 +59,23 @@ void set_signals(posix_spawnattr_t& attributes, bool apart) {
 }
 
 Result<std::string> contents_of(const Fd& file) {
-  std::string bytes(::lseek(file.get(), 0, SEEK_END), '\0');
-  if (::pread(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes)) return bytes;
+  const off_t size = ::lseek(file.get(), 0, SEEK_END);
+  std::string bytes(std::max<off_t>(size, 0), '\0');
+  if (::pread(file.get(), bytes.data(), bytes.size(), 0) == size) return bytes;
   return os_error("cannot read a program's output");
 }
 
 }  // namespace
 
-fs::path own_program() { return fs::read_symlink("/proc/self/exe"); }
+fs::path own_program() {
+  fs::path program;
+  insist("read /proc/self/exe", [&] {
+    std::error_code failure;
+    program = fs::read_symlink("/proc/self/exe", failure);
+    return !failure;
+  });
+  return program;
+}
 
 fs::path guest_program() { return own_program().replace_filename("caravan-guest"); }
 
@@ -104,7 +114,8 @@ Result<pid_t> spawn(std::vector<std::string> command, const SpawnOptions& option
 
 int wait_for_exit(pid_t child) {
   int status = 0;
-  while (::waitpid(child, &status, 0) < 0) CHECK(errno == EINTR);
+  insist("wait for a process",
+         [&] { return TEMP_FAILURE_RETRY(::waitpid(child, &status, 0)) >= 0; });
   return WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitBase + WTERMSIG(status);
 }
 
@@ -148,14 +159,15 @@ bool is_dying(pid_t process) {
          (field(kFlags) & kSignalledOrExiting) != 0;
 }
 
-std::vector<pid_t> all_processes() {
+Result<std::vector<pid_t>> all_processes() {
+  ASSIGN_OR_RETURN(const std::vector<fs::path> entries, list_folder("/proc"));
   std::vector<pid_t> processes;
-  std::error_code unreadable;
-  for (const fs::directory_entry& entry : fs::directory_iterator("/proc", unreadable)) {
-    if (const auto process = parse_number<pid_t>(entry.path().filename().native())) {
+  for (const fs::path& entry : entries) {
+    if (const auto process = parse_number<pid_t>(entry.filename().native())) {
       processes.push_back(*process);
     }
   }
+  std::ranges::sort(processes);
   return processes;
 }
 

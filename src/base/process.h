@@ -49,6 +49,6 @@ Result<Fd> watch_process(pid_t process);
 bool is_dying(pid_t process);
 
 // The processes that /proc shows just now.
-std::vector<pid_t> all_processes();
+Result<std::vector<pid_t>> all_processes();
 
 }  // namespace caravan

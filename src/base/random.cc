@@ -8,7 +8,7 @@
 
 #include <cstring>
 
-#include "base/check.h"
+#include "base/insist.h"
 
 namespace caravan {
 
@@ -39,7 +39,7 @@ void generate_template_page(uint64_t seed, double zero_fraction, uint32_t page,
 
 uint64_t fresh_seed() {
   uint64_t seed = 0;
-  CHECK(::getrandom(&seed, sizeof seed, 0) == sizeof seed);
+  insist("get random bytes", [&] { return ::getrandom(&seed, sizeof seed, 0) == sizeof seed; });
   return seed;
 }
 

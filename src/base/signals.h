@@ -16,4 +16,14 @@ inline sigset_t hold_endings() {
   return endings;
 }
 
+// The same for an agent or a member, which nothing else ends: neither a terminal that closes, nor
+// a tool that asks it to reopen its log, nor a file that meets the limit on sizes.
+inline sigset_t hold_endings_of_service() {
+  sigset_t others;
+  ::sigemptyset(&others);
+  for (const int signal : {SIGHUP, SIGUSR1, SIGUSR2, SIGXFSZ}) ::sigaddset(&others, signal);
+  ::pthread_sigmask(SIG_BLOCK, &others, nullptr);
+  return hold_endings();
+}
+
 }  // namespace caravan

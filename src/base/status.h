@@ -31,19 +31,22 @@ Status invalid(fmt::format_string<Args...> format, Args&&... args) {
   return error(Code::kInvalidArgument, format, std::forward<Args>(args)...);
 }
 
+Status with_errno(int number, const std::string& doing);
+// That of the failed system call behind `failure`. Zero if there is none.
+int errno_of(const Status& failure);
+
 // A failed system call: what was being done, then errno's text.
 template <typename... Args>
 Status os_error(fmt::format_string<Args...> format, Args&&... args) {
-  const std::string cause = std::generic_category().message(errno);
-  return error(Code::kInternal, "{}: {}", fmt::format(format, std::forward<Args>(args)...), cause);
+  const int number = errno;
+  return with_errno(number, fmt::format(format, std::forward<Args>(args)...));
 }
 
 inline std::string message_of(const Status& status) { return std::string(status.message()); }
 
-// The same failure, put down to the input: a file that a user named and that cannot be read, say.
-inline Status as_invalid(const Status& failure) {
-  return {Code::kInvalidArgument, failure.message()};
-}
+// The same failure, put down to the input: a file that a user named and that is not there, say.
+// One that says nothing about the path, such as a disk's error or a shortage, stays as it is.
+Status as_invalid(const Status& failure);
 
 }  // namespace caravan
 

@@ -6,14 +6,33 @@
 // until one is free or the system has threads again. So a host at its limit can start no VM, but
 // can still say so, and can be drained.
 
+#include <cerrno>
 #include <functional>
 #include <memory>
+#include <system_error>
 #include <thread>
+#include "base/insist.h"
 
 namespace caravan {
 
 // Starts as many of them as it can. They last as long as the process.
 void keep_spare_threads(int count);
+
+// A thread that a program needs for as long as it or its task lasts, and so insists on. See
+// base/insist.h. A server that is up uses the two below instead, which never end it.
+template <typename Body>
+std::jthread own_thread(const Body& body) {
+  std::jthread thread;
+  insist("start a thread", [&] {
+    try {
+      thread = std::jthread(body);
+    } catch (const std::system_error& failure) {
+      errno = failure.code().value();
+    }
+    return thread.joinable();
+  });
+  return thread;
+}
 
 // Runs `body` in a thread that nobody joins.
 void start_thread(std::function<void()> body);

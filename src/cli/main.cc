@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/exit.h"
+#include "base/insist.h"
 #include "cli/command.h"
 #include "hypervisor/process/sweeper.h"
 
@@ -38,5 +39,6 @@ int run(int argc, char** argv) {
 int main(int argc, char** argv) {
   // If our parent ignored it, the kernel would reap our children before we saw how they ended.
   std::signal(SIGCHLD, SIG_DFL);
+  caravan::insist_on_memory();
   caravan::exit_without_handlers(run(argc, argv));
 }

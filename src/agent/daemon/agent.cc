@@ -65,7 +65,7 @@ void make_room_for_descriptors() {
 sigset_t set_up_process(const std::string& name) {
   allow_all_descriptors();
   make_room_for_descriptors();
-  const sigset_t endings = hold_endings();
+  const sigset_t endings = hold_endings_of_service();
   start_logging(name);
   return endings;
 }

@@ -41,9 +41,10 @@ bool HookProcesses::belongs(pid_t process) const {
 // A process is held by its descriptor before it is judged, since its number may pass to another.
 bool HookProcesses::look() {
   std::erase_if(running_, [](const auto& entry) { return has_ended(entry.second); });
-  const std::vector<pid_t> all = all_processes();
+  const Result<std::vector<pid_t>> all = all_processes();
+  if (!all.ok()) return true;  // Some may be left.
   for (bool more = true; std::exchange(more, false);) {
-    for (const pid_t process : all) {
+    for (const pid_t process : *all) {
       if (running_.contains(process)) continue;
       Result<Fd> held = watch_process(process);
       if (!held.ok() || !belongs(process) || has_ended(*held)) continue;

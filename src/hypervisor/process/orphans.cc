@@ -120,13 +120,10 @@ class Scan {
   Scan(const HostClaim& claim, const Search& search) : claim_(claim), search_(search) {}
 
   Status run() {
-    std::error_code failure;
-    for (std::filesystem::directory_iterator entry("/proc", failure), end; !failure && entry != end;
-         entry.increment(failure)) {
-      const auto pid = parse_number<pid_t>(entry->path().filename().native());
-      if (pid && *pid != ::getpid()) RETURN_IF_ERROR(look_at(*pid));
+    ASSIGN_OR_RETURN(const std::vector<pid_t> processes, all_processes());
+    for (const pid_t pid : processes) {
+      if (pid != ::getpid()) RETURN_IF_ERROR(look_at(pid));
     }
-    if (failure) return error(Code::kInternal, "cannot list /proc: {}", failure.message());
     RETURN_IF_ERROR(sort_out());
     return check_complete();
   }
@@ -241,7 +238,7 @@ class Scan {
 };
 
 void kill_sweepers(const std::string& token) {
-  for (const pid_t pid : all_processes()) {
+  for (const pid_t pid : all_processes().value_or(std::vector<pid_t>())) {
     const auto is_one = [&] {
       return pid != ::getpid() && role_of(pid, token).value_or("") == "--sweep" &&
              user_of(pid).value_or(std::nullopt) == ::geteuid();
@@ -269,7 +266,8 @@ Result<Orphans> look_once(const std::string& token, const Search& search) {
 // The guests of this user, in this network, of any cluster's host of this name, with their tokens.
 Result<std::map<pid_t, std::string>> namesakes_of(const std::string& host) {
   std::map<pid_t, std::string> tokens;
-  for (const pid_t pid : all_processes()) {
+  ASSIGN_OR_RETURN(const std::vector<pid_t> processes, all_processes());
+  for (const pid_t pid : processes) {
     ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
     if (words.size() < 4 || words[1] != "--agent" || words[3] != "--vm" ||
         words[2].substr(0, words[2].rfind('-')) != host)
@@ -345,7 +343,8 @@ Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& l
   std::set<HostClaim::Place> places = claim.places_of_strangers();
   const std::string output = as_the_kernel_names(log);
   const std::string folder = log.parent_path();
-  for (const pid_t pid : all_processes()) {
+  ASSIGN_OR_RETURN(const std::vector<pid_t> processes, all_processes());
+  for (const pid_t pid : processes) {
     ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
     if (words.size() < 5 || words[1] != "--agent" || words[2] == claim.token() ||
         words[3] != "--vm")

@@ -44,7 +44,7 @@ Result<uint64_t> anonymous_bytes(pid_t process) {
 }
 
 std::vector<pid_t> children_of(pid_t parent) {
-  std::vector<pid_t> children = all_processes();
+  std::vector<pid_t> children = all_processes().value_or(std::vector<pid_t>());
   std::erase_if(children, [&](pid_t process) {
     return status_field(process, "PPid:") != static_cast<uint64_t>(parent);
   });

@@ -78,7 +78,9 @@ bool Daemon::owns(pid_t process) const {
 }
 
 bool Daemon::any_process_left() const {
-  return running() || std::ranges::any_of(all_processes(), [&](pid_t each) { return owns(each); });
+  if (running()) return true;
+  const Result<std::vector<pid_t>> all = all_processes();
+  return !all.ok() || std::ranges::any_of(*all, [&](pid_t each) { return owns(each); });
 }
 
 }  // namespace caravan

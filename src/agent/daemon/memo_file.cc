@@ -32,12 +32,15 @@ MemoFile::MemoFile(const AgentOptions& options, HostRegistry& registry)
   registry.membership().take_over(memo, {[this] { writer_.request(); }, revocations});
 }
 
-Status MemoFile::note_hook(const std::string& roll, bool running) {
+Result<bool> MemoFile::note_hook(const std::string& roll, bool running) {
   RETURN_IF_ERROR(check_name("roll", roll));
   if (running) RETURN_IF_ERROR(registry_.host(host_).status());
-  registry_.membership().note_hook(roll, running);
+  Membership& membership = registry_.membership();
+  const std::string before = membership.memo().hook();
+  membership.note_hook(roll, running);
+  const bool news = membership.memo().hook() != before;
   writer_.flush(1s);
-  return ok();
+  return news;
 }
 
 // It changes often and is small, so it is overwritten in place, by one call.

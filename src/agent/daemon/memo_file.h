@@ -15,8 +15,8 @@ class MemoFile {
  public:
   MemoFile(const AgentOptions& options, HostRegistry& registry);  // Before its first call.
 
-  // Before a hook this also has the host rejoin, if it must.
-  Status note_hook(const std::string& roll, bool running);
+  // Before a hook this also has the host rejoin, if it must. It says whether that is news.
+  Result<bool> note_hook(const std::string& roll, bool running);
 
  private:
   void write();

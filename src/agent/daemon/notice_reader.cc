@@ -31,10 +31,7 @@ NoticeReader::NoticeReader(const AgentOptions& options, EventLog& events)
   check_certificates();
   reader_ = std::jthread([this] {
     ::pthread_setname_np(::pthread_self(), "notices");
-    while (wakeup_.wait(Keyring::kLookInterval)) {
-      keep_revocations();
-      check_certificates();
-    }
+    while (wakeup_.wait(Keyring::kLookInterval)) check_certificates();
   });
 }
 
@@ -46,24 +43,23 @@ void NoticeReader::hear(const calls::Notices& notices) {
   if (keyring->offer_revocations(notices.revocations()) || renewed) wakeup_.signal();
 }
 
-Status NoticeReader::take_revocations(const std::string& pem) {
+Result<bool> NoticeReader::take_revocations(const std::string& pem) {
   const Security& keyring = options_.security;
   if (!keyring || pem.size() > Revocations::kMaxBytes)
     return invalid("it is no list that this agent can take");
   ASSIGN_OR_RETURN(const Revocations list,
                    Revocations::parse(pem, *parse_certificate(keyring->credentials()->authority)));
-  keyring->offer_revocations(list.pem);
-  keep_revocations();
-  return ok();
+  return keyring->offer_revocations(list.pem);
 }
 
-void NoticeReader::keep_revocations() {
+Status NoticeReader::keep_revocations() {
   const MutexLock lock(keeping_);
   const Revocations revoked = options_.security->revocations();
-  if (std::exchange(revocations_kept_, revoked.pem) == revoked.pem) return;
-  if (const Status kept = keep(copy_with(".crl"), revoked.pem); !kept.ok())
-    spdlog::warn("{}; the next agent will need etcd's copy", message_of(kept));
+  if (revocations_kept_ == revoked.pem) return ok();
+  RETURN_IF_ERROR(keep(copy_with(".crl"), revoked.pem));
+  revocations_kept_ = revoked.pem;
   spdlog::info("now refuses {} revoked certificates", revoked.serials.size());
+  return ok();
 }
 
 void NoticeReader::check_certificates() {
@@ -78,6 +74,9 @@ void NoticeReader::check_certificates() {
 
   std::vector<std::string> warnings = keyring.warnings();
   if (!reloaded.ok()) warnings.push_back("keeps its old certificate: " + message_of(reloaded));
+  if (!keep_revocations().ok())
+    warnings.push_back(fmt::format("cannot write {}; the next agent will need etcd's copy",
+                                   copy_with(".crl").string()));
   if (const Status kept = keep_renewal(); !kept.ok()) {
     warnings.push_back(message_of(kept) +
                        "; copy its renewed certificate to its folder of certificates");

@@ -27,15 +27,17 @@ class NoticeReader {
   ~NoticeReader() { wakeup_.close(); }
 
   void hear(const calls::Notices& notices);  // It does not wait for the disk.
-  // A list that an operator has brought. Fails unless the authority signed it.
-  Status take_revocations(const std::string& pem);
+  // A list that an operator has brought. Fails unless the authority signed it, and says whether it
+  // is news.
+  Result<bool> take_revocations(const std::string& pem);
+  // Succeeds once the state folder has all that the agent knows to be revoked.
+  Status keep_revocations();
   bool cordoned() const { return cordoned_; }
 
  private:
   void check_certificates();
   Status keep_renewal() const;
   std::vector<std::filesystem::path> copies_of_renewal() const;
-  void keep_revocations();
   std::filesystem::path copy_with(const std::string& suffix) const;
 
   const AgentOptions& options_;

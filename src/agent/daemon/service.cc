@@ -71,29 +71,15 @@ Status assemble(grpc::ServerReader<api::RequestPiece>& reader, api::CreateVmsReq
   return request.ParseFromString(bytes) ? ok() : invalid("the pieces do not make a request");
 }
 
-// A dry run has its VMs for a second or so, and must make no command fail. `call` fails without
-// effect while it does, so that is tried again once it is over. One that drags on is ended.
-Status after_dry_runs(Host& host, const Migrations& migrations,
-                      const std::function<Status()>& call) {
-  constexpr Duration kPatience = 10s;
-  const auto dry_run = [&]() -> std::shared_ptr<Outbound> {
-    const Locked locked(host.lock);
-    for (const auto& [name, vm] : host.hypervisor.vms()) {
-      if (vm->observer == nullptr) continue;
-      const auto outbound = migrations.find(vm->metadata().migration.str());
-      if (outbound.ok() && (*outbound)->dry_run()) return *outbound;
-    }
-    return nullptr;
-  };
-  for (const Instant began = Clock::now();; std::this_thread::sleep_for(50ms)) {
-    const std::shared_ptr<Outbound> before = dry_run();
-    Status result = call();
-    if (!absl::IsFailedPrecondition(result)) return result;
-    const std::shared_ptr<Outbound> holder = before ? before : dry_run();
-    const Duration waited = Clock::now() - began;
-    if (!holder || waited > 2 * kPatience) return result;
-    if (waited > kPatience) holder->cancel("the dry run was ended for another command");
-  }
+Status check_wanted(const grpc::ServerContext* context) {
+  return context != nullptr && context->IsCancelled() ? absl::CancelledError() : ok();
+}
+
+std::shared_ptr<Outbound> dry_run_of(const Vm& vm, const Migrations& migrations)
+    REQUIRES(host_lock) {
+  if (vm.observer == nullptr) return nullptr;
+  const auto outbound = migrations.find(vm.metadata().migration.str());
+  return outbound.ok() && (*outbound)->dry_run() ? *outbound : nullptr;
 }
 
 }  // namespace
@@ -118,6 +104,14 @@ void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
 }
 
 grpc::Status Service::serve(const Context* context, const std::function<Status()>& call) const {
+  return serve_even_late(context, [&] {
+    RETURN_IF_ERROR(check_wanted(context));
+    return call();
+  });
+}
+
+grpc::Status Service::serve_even_late(const Context* context,
+                                      const std::function<Status()>& call) const {
   if (const Status admitted = ApiServer::admission(); !admitted.ok()) return to_grpc(admitted);
   constexpr Duration kPatience = 10s;
   for (const Instant began = Clock::now(); !open_;) {
@@ -135,6 +129,37 @@ grpc::Status Service::serve(const Context* context, Reply* reply, Call call) con
     ASSIGN_OR_RETURN(*reply, Result<Reply>(call()));
     return ok();
   });
+}
+
+Status Service::after_dry_runs(const Context* context, const std::function<Status()>& call) const {
+  constexpr Duration kPatience = 10s;
+  const auto dry_run = [&]() -> std::shared_ptr<Outbound> {
+    const Locked locked(host_->lock);
+    for (const auto& [name, vm] : host_->hypervisor.vms()) {
+      if (auto outbound = dry_run_of(*vm, *migrations_)) return outbound;
+    }
+    return nullptr;
+  };
+  for (const Instant began = Clock::now();; std::this_thread::sleep_for(50ms)) {
+    const std::shared_ptr<Outbound> before = dry_run();
+    RETURN_IF_ERROR(check_wanted(context));
+    Status result = call();
+    if (!absl::IsFailedPrecondition(result)) return result;
+    const std::shared_ptr<Outbound> holder = before ? before : dry_run();
+    const Duration waited = Clock::now() - began;
+    if (!holder || waited > 2 * kPatience) return result;
+    if (waited > kPatience) holder->cancel("the dry run was ended for another command");
+  }
+}
+
+template <typename Call>
+auto Service::record_repairs(const Context* context, Call call) const {
+  std::map<std::string, uint64_t> before = templates_->repairs();
+  auto outcome = call();
+  for (const auto& [name, repairs] : templates_->repairs()) {
+    if (repairs > before[name]) record(context, {"repair-template", "template " + name}, {});
+  }
+  return outcome;
 }
 
 std::string Service::caller(const Context* context) const {
@@ -202,7 +227,8 @@ grpc::Status Service::CheckEmpty(Context* context, const api::Empty*, api::Empti
   return serve(context, reply, [&]() -> Result<api::Emptiness> {
     if (const Status alone = host_->check_alone(); !alone.ok())
       return Status(Code::kFailedPrecondition, alone.message());
-    api::Emptiness answer = check_empty(*host_, *migrations_, *templates_, *exchange_);
+    api::Emptiness answer = record_repairs(
+        context, [&] { return check_empty(*host_, *migrations_, *templates_, *exchange_); });
     if (answer.empty() && context->client_metadata().contains("caravan-check-cordon")) {
       ASSIGN_OR_RETURN(const HostEntry entry, host_->registry.host(host_->name()));
       if (!entry.cordoned)
@@ -214,7 +240,13 @@ grpc::Status Service::CheckEmpty(Context* context, const api::Empty*, api::Empti
 
 grpc::Status Service::ExpectRestart(Context* context, const api::RestartExpectation* request,
                                     api::Empty*) {
-  return serve(context, [&] { return uptime_.expect_restart(request->expected()); });
+  return serve(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(const bool news, uptime_.expect_restart(request->expected()));
+    const char* const what =
+        request->expected() ? "a restart is expected" : "no restart is expected";
+    if (news) record(context, {"expect-restart", what}, {});
+    return ok();
+  });
 }
 
 grpc::Status Service::CreateTemplate(Context* context,
@@ -241,7 +273,7 @@ grpc::Status Service::FetchTemplate(Context* context, const api::FetchTemplateRe
 
 grpc::Status Service::UndoFetch(Context* context, const api::FetchTemplateRequest* request,
                                 api::Empty*) {
-  grpc::Status outcome = serve(context, [&] {
+  grpc::Status outcome = serve_even_late(context, [&] {
     return templates_->undo_fetch(request->name(), request->id(), request->was_new());
   });
   if (!outcome.ok()) return outcome;  // Most often there was nothing to undo.
@@ -261,7 +293,8 @@ grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplate
 grpc::Status Service::CheckTemplates(Context* context, const api::Names* request,
                                      api::TemplateList* reply) {
   return serve(context, reply, [&] {
-    return templates_->confirm({request->names().begin(), request->names().end()});
+    const std::set<std::string> names(request->names().begin(), request->names().end());
+    return record_repairs(context, [&] { return templates_->confirm(names); });
   });
 }
 
@@ -282,7 +315,7 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
     const auto fetch_and_create = [&] {
       return exchange_->with_template(origin, called_off, create);
     };
-    RETURN_IF_ERROR(request->has_clone_of() ? after_dry_runs(*host_, *migrations_, create)
+    RETURN_IF_ERROR(request->has_clone_of() ? after_dry_runs(context, create)
                                             : templates_->while_in_use(origin, fetch_and_create,
                                                                        request->template_id()));
     api::VmList list = describe_vms(*host_, *migrations_, names);
@@ -321,8 +354,9 @@ grpc::Status Service::GetWorkload(Context* context, const api::Name* request,
 
 grpc::Status Service::PauseVms(Context* context, const api::VmOrder* request, api::VmList* reply) {
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
+    const auto wanted = [&] { return check_wanted(context); };
     RETURN_IF_ERROR(
-        after_dry_runs(*host_, *migrations_, [&] { return pauses_.give(*host_, *request, true); }));
+        after_dry_runs(context, [&] { return pauses_.give(*host_, *request, true, wanted); }));
     return describe_vms(*host_, *migrations_, names_in(*request));
   });
   return record(context, {"pause", listed(request->names())}, outcome);
@@ -330,29 +364,30 @@ grpc::Status Service::PauseVms(Context* context, const api::VmOrder* request, ap
 
 grpc::Status Service::ResumeVms(Context* context, const api::VmOrder* request, api::VmList* reply) {
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
-    RETURN_IF_ERROR(after_dry_runs(*host_, *migrations_,
-                                   [&] { return pauses_.give(*host_, *request, false); }));
+    const auto wanted = [&] { return check_wanted(context); };
+    RETURN_IF_ERROR(
+        after_dry_runs(context, [&] { return pauses_.give(*host_, *request, false, wanted); }));
     return describe_vms(*host_, *migrations_, names_in(*request));
   });
   return record(context, {"resume", listed(request->names())}, outcome);
 }
 
 grpc::Status Service::UndoOrder(Context* context, const api::VmOrder* request, api::Empty*) {
-  const grpc::Status outcome = serve(context, [&] {
-    return after_dry_runs(*host_, *migrations_, [&] { return pauses_.undo(*host_, *request); });
+  const grpc::Status outcome = serve_even_late(context, [&] {
+    return after_dry_runs(nullptr, [&] { return pauses_.undo(*host_, *request); });
   });
   return record(context, {"undo", "an order for " + listed(request->names())}, outcome);
 }
 
 grpc::Status Service::CheckDeletion(Context* context, const api::Names* request, api::Empty*) {
   return serve(context, [&] {
-    return after_dry_runs(*host_, *migrations_, [&] { return check_deletion(*host_, *request); });
+    return after_dry_runs(context, [&] { return check_deletion(*host_, *request); });
   });
 }
 
 grpc::Status Service::DeleteVms(Context* context, const api::VmOrder* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
-    return after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); });
+    return after_dry_runs(context, [&] { return delete_vms(*host_, *request); });
   });
   return record(context, {"delete", listed(request->names())}, outcome);
 }
@@ -360,7 +395,7 @@ grpc::Status Service::DeleteVms(Context* context, const api::VmOrder* request, a
 grpc::Status Service::DumpVm(Context* context, const api::Name* request,
                              Writer<api::Chunk>* writer) {
   const grpc::Status outcome = serve(context, [&] {
-    return after_dry_runs(*host_, *migrations_, [&] {
+    return after_dry_runs(context, [&] {
       return dump_vm(*host_, request->name(),
                      [&](const api::Chunk& chunk) { return writer->Write(chunk); });
     });
@@ -371,16 +406,9 @@ grpc::Status Service::DumpVm(Context* context, const api::Name* request,
 grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
                                  Writer<api::Chunk>* writer) {
   return serve(context, [&] {
-    size_t written =
-        0;  // A dry run can begin halfway, and the next try starts from the first page.
-    return after_dry_runs(*host_, *migrations_, [&] {
-      size_t chunks = 0;
-      return dump_page_map(*host_, request->name(), [&](const api::Chunk& chunk) {
-        if (++chunks <= written) return true;
-        written = chunks;
-        return writer->Write(chunk);
-      });
-    });
+    return dump_page_map(
+        *host_, request->name(), [&](const api::Chunk& chunk) { return writer->Write(chunk); },
+        [&](const Vm& vm) REQUIRES(host_lock) { return dry_run_of(vm, *migrations_) != nullptr; });
   });
 }
 
@@ -404,7 +432,7 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
       ASSIGN_OR_RETURN(*reply, migrations_->start(*request, caller(context)));
       return ok();
     };
-    return request->options().dry_run() ? after_dry_runs(*host_, *migrations_, start) : start();
+    return request->options().dry_run() ? after_dry_runs(context, start) : start();
   });
   return record(context,
                 {request->drain() ? "drain" : "migrate",
@@ -428,8 +456,10 @@ grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
 
 grpc::Status Service::CancelMigration(Context* context, const api::Name* request,
                                       api::Migration* reply) {
-  const grpc::Status outcome = serve(context, reply, [&] {
-    return migrations_->cancel(request->name(), fmt::format("cancelled by {}", caller(context)));
+  const grpc::Status outcome = serve_even_late(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(*reply,
+                     migrations_->cancel(request->name(), "cancelled by " + caller(context)));
+    return ok();
   });
   return record(context, {"cancel", "the migration", request->name()}, outcome);
 }
@@ -476,15 +506,21 @@ grpc::Status Service::DiscardVm(Context* context, const api::Name* request, api:
 grpc::Status Service::ClaimHook(Context* context, const api::HookClaim* request,
                                 api::HookClaim* reply) {
   *reply = *request;
-  return serve(context, [&] { return memo_.note_hook(request->roll(), request->running()); });
+  return serve_even_late(context, [&]() -> Status {
+    if (request->running()) RETURN_IF_ERROR(check_wanted(context));
+    ASSIGN_OR_RETURN(const bool news, memo_.note_hook(request->roll(), request->running()));
+    const char* const action = request->running() ? "begin-hook" : "end-hook";
+    if (news) record(context, {action, "the hook of roll " + request->roll()}, {});
+    return ok();
+  });
 }
 
-// The command records the event, once for all hosts.
 grpc::Status Service::TakeRevocations(Context* context, const api::Chunk* request, api::Empty*) {
-  return serve(context, [&] {
-    RETURN_IF_ERROR(notices_.take_revocations(request->data()));
+  return serve_even_late(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(const bool news, notices_.take_revocations(request->data()));
     open_calls_.cancel_revoked();
-    return ok();
+    if (news) record(context, {"take-revocations", "a list of revoked certificates"}, {});
+    return notices_.keep_revocations();
   });
 }
 

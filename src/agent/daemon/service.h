@@ -78,9 +78,19 @@ class Service final : public api::Agent::Service {
   grpc::Status ClaimHook(Context*, const api::HookClaim*, api::HookClaim*) override;
   grpc::Status TakeRevocations(Context*, const api::Chunk*, api::Empty*) override;
 
+  // These drop a call that has been cancelled, or it could land on its caller's next one.
   grpc::Status serve(const Context* context, const std::function<Status()>& call) const;
   template <typename Reply, typename Call>
   grpc::Status serve(const Context* context, Reply* reply, Call call) const;
+  // For a call that only takes something back, and so is better late than never.
+  grpc::Status serve_even_late(const Context* context, const std::function<Status()>& call) const;
+  // A dry run has its VMs for a second or so, and must make no order fail. `call` fails without
+  // effect while it does, so that is tried again, unless `context` has been cancelled. A dry run
+  // that drags on is ended, so this is for no call that a viewer may make.
+  Status after_dry_runs(const Context* context, const std::function<Status()>& call) const;
+  // For a call that reads the templates' files, and so may write some again.
+  template <typename Call>
+  auto record_repairs(const Context* context, Call call) const;
   std::string caller(const Context* context) const;
   // The deed's `what` begins with words of ours, so that a caller cannot add fields to the log.
   grpc::Status record(const Context* context, Deed deed, grpc::Status outcome) const;

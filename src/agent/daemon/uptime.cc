@@ -74,17 +74,18 @@ void Uptime::take_over(const Spawner& spawner, std::vector<ProcessHandle> sentin
   for (const ProcessHandle& sentinel : sentinels) sentinel.kill();
 }
 
-Status Uptime::expect_restart(bool expected) {
+Result<bool> Uptime::expect_restart(bool expected) {
   const MutexLock lock(mutex_);
+  const bool before = sentinel_.has_value();
   if (sentinel_ && (!expected || sentinel_->dying())) {
     sentinel_->kill();
     sentinel_->reap();
     sentinel_.reset();
   }
-  if (sentinel_ || !expected || under_systemd_) return ok();
+  if (sentinel_ || !expected || under_systemd_) return sentinel_.has_value() != before;
   ASSIGN_OR_RETURN(ProcessHandle sentinel, spawner_->spawn({"--sentinel"}, {}));
   sentinel_.emplace(std::move(sentinel));
-  return ok();
+  return true;
 }
 
 Duration Uptime::of_machine() const { return since_boot() - machine_began_; }

@@ -27,7 +27,7 @@ class Uptime {
 
   // Given the last agent's sentinels, and before any of the calls below. The spawner must last.
   void take_over(const Spawner& spawner, std::vector<ProcessHandle> sentinels);
-  Status expect_restart(bool expected);  // Thread-safe.
+  Result<bool> expect_restart(bool expected);  // Says whether that is news. Thread-safe.
 
   Duration of_machine() const;
   Duration of_host() const;

@@ -312,6 +312,7 @@ Status TemplateShelf::write_from_memory() {
   TemplateImage image = template_image_of(host_, frames);
   RETURN_IF_ERROR(without_lock(host_, [&] { return check_digest(image, label.digest()); }));
   RETURN_IF_ERROR(write(label, frames));
+  ++repairs_;
   warn_of_template(host_, name_, "its file is written again, from memory");
   return ok();
 }

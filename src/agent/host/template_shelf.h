@@ -67,6 +67,7 @@ class TemplateShelf {
 
   // These may run beside a change.
 
+  uint64_t repairs() const REQUIRES(host_lock) { return repairs_; }  // Files written again.
   // Whether `repair` has anything to do, as far as a glance at the files shows.
   bool needs_repair() REQUIRES(host_lock);
   // Whether any of these files has yet to be taken up.
@@ -88,6 +89,7 @@ class TemplateShelf {
   const std::string name_;
   std::map<std::string, TemplateFile> files_ GUARDED_BY(host_lock);  // By digest.
   std::vector<std::string> taken_up_ GUARDED_BY(host_lock);
+  uint64_t repairs_ GUARDED_BY(host_lock) = 0;
 };
 
 records::Template record_of(const TemplateIdentity& identity);

@@ -261,6 +261,13 @@ api::TemplateList Templates::confirm(const std::set<std::string>& names) {
   return confirmed;
 }
 
+std::map<std::string, uint64_t> Templates::repairs() const {
+  const Locked locked(host_.lock);
+  std::map<std::string, uint64_t> counts;
+  for (const auto& [name, state] : states_) counts[name] = state->shelf.repairs();
+  return counts;
+}
+
 Result<std::string> Templates::vouch(const std::string& name, const std::string& digest,
                                      const std::function<Status()>& progress) {
   const Locked locked(host_.lock);

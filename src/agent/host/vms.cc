@@ -132,7 +132,8 @@ void wait_for_frames(Host& host) {
       kStopLimit);
 }
 
-Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused) {
+Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused,
+                         const std::function<Status()>& wanted) {
   constexpr size_t kRemembered = 64;
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::vector<std::shared_ptr<Vm>> vms, find_idle(host, order));
@@ -156,6 +157,7 @@ Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused) {
       }
     }
   }
+  RETURN_IF_ERROR(wanted());
   std::erase_if(given_, [](const auto& each) { return each.first.expired(); });
   for (const auto& vm : vms) {
     std::vector<Given>& orders = given_[vm];
@@ -230,7 +232,8 @@ Status check_written(bool written) {
   return written ? ok() : error(Code::kCancelled, "the reader went away");
 }
 
-Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write) {
+Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write,
+                     const std::function<bool(const Vm&)>& in_dry_run) {
   // The guest runs on, so each entry is only as of the moment when it was read.
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
@@ -239,7 +242,7 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
     if (vm->metadata().standing == Standing::kGone)
       return error(Code::kAborted, "the page map is incomplete: VM {} has left {}", name,
                    host.name());
-    if (vm->observer != nullptr) return host.idle(name).status();
+    if (vm->observer != nullptr && !in_dry_run(*vm)) return host.idle(name).status();
     std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().pages() - next));
     for (uint64_t& number : numbers)
       number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));

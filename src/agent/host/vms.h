@@ -18,7 +18,9 @@ namespace caravan {
 // on another host can take back its own order, and nobody else's.
 class PauseOrders {
  public:
-  Status give(Host& host, const api::VmOrder& order, bool paused);
+  // It changes nothing if `wanted` fails, which is asked last and under the lock.
+  Status give(Host& host, const api::VmOrder& order, bool paused,
+              const std::function<Status()>& wanted = ok);
   // All or none. NOT_FOUND if the order is not remembered for one of the VMs.
   Status undo(Host& host, const api::VmOrder& order);
 
@@ -38,7 +40,9 @@ Status delete_vms(Host& host, const api::VmOrder& order);
 // `write` returns false if the reader has gone.
 using ChunkWriter = std::function<bool(const api::Chunk&)>;
 Status check_written(bool written);
-Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write);
+// It fails for a VM that is migrating, unless that is only `in_dry_run`.
+Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write,
+                     const std::function<bool(const Vm&)>& in_dry_run);
 
 // Within `with_vm_stopped`: gives the stop a few seconds from now, and returns when it lapses.
 Instant prolong_stop(Host& host, const Vm& vm) REQUIRES(host_lock);

@@ -14,7 +14,7 @@ add_subdirectory(proto)
 
 # One library a folder. Each may use only those listed above it.
 foreach(folder
-    base base/json base/http base/sha256
+    base base/accept base/json base/http base/sha256
     security
     hypervisor/memory hypervisor
     hypervisor/process/abi hypervisor/simulated/scenario hypervisor/simulated/guest

@@ -1,11 +1,12 @@
 #include "base/background_writer.h"
 
 #include <utility>
+#include "base/threads.h"
 
 namespace caravan {
 
 BackgroundWriter::BackgroundWriter(std::function<void()> write)
-    : write_(std::move(write)), thread_([this] { run(); }) {}
+    : write_(std::move(write)), thread_(own_thread([this] { run(); })) {}
 
 BackgroundWriter::~BackgroundWriter() {
   {

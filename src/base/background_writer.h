@@ -36,7 +36,7 @@ class BackgroundWriter {
   uint64_t written_ GUARDED_BY(mutex_) = 0;
   Instant busy_since_ GUARDED_BY(mutex_);
   bool ending_ GUARDED_BY(mutex_) = false;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace caravan

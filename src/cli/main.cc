@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <string_view>
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 #include "base/exit.h"
 #include "base/insist.h"
 #include "cli/command.h"
@@ -39,6 +41,8 @@ int run(int argc, char** argv) {
 int main(int argc, char** argv) {
   // If our parent ignored it, the kernel would reap our children before we saw how they ended.
   std::signal(SIGCHLD, SIG_DFL);
+  // The default is standard output, which is for a command's result.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("caravan"));
   caravan::insist_on_memory();
   caravan::exit_without_handlers(run(argc, argv));
 }

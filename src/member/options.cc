@@ -2,6 +2,7 @@
 
 #include <openssl/x509v3.h>
 
+#include "base/file.h"
 #include "member/folder.h"
 #include "registry/etcd_socket.h"
 #include "security/x509.h"
@@ -29,7 +30,7 @@ std::vector<std::string> peer_port_flags(const Options& options) {
       "--pre-vote",
   };
   if (!options.security) return flags;
-  const fs::path certs = fs::absolute(options.certs);
+  const fs::path certs = absolute_path(options.certs);
   const auto own = IdentityFiles::of_etcd(certs);
   flags.insert(
       flags.end(),

@@ -64,32 +64,29 @@ Result<std::unique_ptr<PeerPort>> PeerPort::open(const std::string& ip, uint16_t
                                                  const Security& security, const Disk& disk) {
   std::unique_ptr<PeerPort> self(new PeerPort);
   self->show(disk);
-  const auto set_up = [&](SSL_CTX& context) { return set_up_tls(context, *security); };
-  self->server_ =
-      security ? std::make_unique<httplib::SSLServer>(set_up) : std::make_unique<httplib::Server>();
-  httplib::Server& server = *self->server_;
-  server.new_task_queue = [] { return new httplib::ThreadPool(8); };
-  server.set_keep_alive_max_count(1).set_keep_alive_timeout(kPatience / 1s);
-  server.set_read_timeout(kPatience).set_write_timeout(kPatience).set_payload_max_length(kMiB);
-  server.set_tcp_nodelay(true).set_socket_options([](int socket) {
-    const int yes = 1;  // The library's default would let two processes share the port.
-    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
-  });
+  std::shared_ptr<SSL_CTX> tls;
+  if (security) {
+    tls.reset(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+    if (!tls || !set_up_tls(*tls, *security))
+      return error(Code::kInternal, "cannot use this member's certificate for its peer port");
+  }
+  self->server_ = std::make_unique<BoundedServer>(tls);
+  BoundedServer& server = *self->server_;
+  server.set_payload_max_length(kMiB);
   server.Get(kGuardPath, [port = self.get()](const httplib::Request&, httplib::Response& reply) {
     const MutexLock lock(port->mutex_);
     reply.set_content(port->disk_, "application/x-protobuf");
   });
-  if (!server.bind_to_port(ip, port)) return os_error("cannot listen for peers on {}:{}", ip, port);
-  // The library makes its static tables at its first request and its first reply. The thread
-  // sanitizer cannot see their guards, so each comes before threads can meet there.
-  make_bounded_server().reset();
-  self->acceptor_ = std::jthread([&server] { server.listen_after_bind(); });
-  while (!server.is_running()) std::this_thread::yield();  // It would miss an earlier `stop`.
+  ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse_ip(ip));
+  if (const Status started = server.start(address.with_port(port)).status(); !started.ok())
+    return with_errno(errno_of(started), fmt::format("cannot listen for peers on {}:{}", ip, port));
+  // The library makes its static tables at its first reply. The thread sanitizer cannot see their
+  // guards, so that comes before threads can meet there.
   if (const auto client = client_of({.host = ip, .port = port}, security)) client->Get(kGuardPath);
   return self;
 }
 
-PeerPort::~PeerPort() { server_->stop(); }
+PeerPort::~PeerPort() = default;
 
 void PeerPort::show(const Disk& disk) {
   const MutexLock lock(mutex_);

@@ -4,15 +4,14 @@
 // either end.
 
 #include <memory>
-#include <thread>
 
 #include "member/guard.h"
 #include "member/peers.h"
 #include "security/credentials.h"
 
-namespace httplib {
-class Server;
-}  // namespace httplib
+namespace caravan {
+class BoundedServer;
+}  // namespace caravan
 
 namespace caravan::member {
 
@@ -30,8 +29,7 @@ class PeerPort {
 
   Mutex mutex_;
   std::string disk_ GUARDED_BY(mutex_);
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread acceptor_;
+  std::unique_ptr<BoundedServer> server_;
 };
 
 // It takes a few seconds at most.

@@ -1,6 +1,7 @@
 #include "registry/hosts_service.h"
 
 #include "base/notifier.h"
+#include "base/threads.h"
 #include "proto/calls.grpc.pb.h"
 #include "registry/etcd_members.h"
 #include "registry/host_calls.h"
@@ -46,12 +47,12 @@ class HostsService final : public calls::Hosts::Service {
   WriteBudget budget_;
   Presence presence_{server_.store(), fresh_seed()};
   Notifier ending_;
-  std::jthread ticking_{[this] {
+  std::jthread ticking_ = own_thread([this] {
     for (Instant due = Clock::now(); ending_.wait(due - Clock::now());) {
       due = Clock::now() + Presence::kTickInterval;
       if (server_.serves()) presence_.tick().IgnoreError();
     }
-  }};
+  });
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "base/threads.h"
 #include "registry/hosts_service.h"
 #include "registry/keys_service.h"
 
@@ -47,7 +48,9 @@ Status RegistryServer::listen(Endpoint address) {
   ASSIGN_OR_RETURN(api_, ApiServer::start_for_all(address, security_, services, kMostNewcomers,
                                                   kNewcomersPatience));
   listening_ = true;
-  if (security_) reloading_ = std::jthread(keep_reloading, std::ref(*security_));
+  if (security_)
+    reloading_ =
+        own_thread([this](const std::stop_token& stop) { keep_reloading(stop, *security_); });
   return ok();
 }
 

@@ -1,3 +1,3 @@
 caravan_library(security
-  USES caravan::base OpenSSL::SSL PkgConfig::grpc protobuf::libprotobuf
+  USES caravan::accept OpenSSL::SSL PkgConfig::grpc protobuf::libprotobuf
   TEST_USES caravan::agent_proto)

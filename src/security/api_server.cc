@@ -17,6 +17,8 @@
 #include <optional>
 #include <unordered_map>
 
+#include "base/accept/accept.h"
+#include "base/threads.h"
 #include "security/api_connections.h"
 #include "security/grpc_security.h"
 
@@ -249,14 +251,13 @@ Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, std::share
   api->server_ = builder.BuildAndStart();
   if (!api->server_) return error(Code::kInternal, "cannot start the server of the API");
   api->accepting_ =
-      std::jthread([self = api.get()](const std::stop_token& stop) { self->accept_all(stop); });
+      own_thread([self = api.get()](const std::stop_token& stop) { self->accept_all(stop); });
   return api;
 }
 
 ApiServer::~ApiServer() {
   if (!server_) return;
   accepting_.request_stop();
-  ::shutdown(listener_.get(), SHUT_RDWR);
   accepting_.join();
   server_->Shutdown(std::chrono::system_clock::now());
 }
@@ -274,9 +275,10 @@ bool ApiServer::is_abandoned() { return Call::current->is_abandoned(); }
 void ApiServer::accept_all(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "api-accept");
   bool watchful = false;
-  for (Instant sweep_at, ration_at; !stop.stop_requested();) {
-    const bool called =
-        wait_for(listener_.get(), POLLIN, watchful ? kRationInterval : kSweepInterval);
+  Instant sweep_at;
+  Instant ration_at;
+  // Returns whether newcomers must wait.
+  const auto tend = [&] {
     const Instant now = Clock::now();
     if (now >= ration_at) {
       watchful = gate_->connections.ration();
@@ -285,20 +287,23 @@ void ApiServer::accept_all(const std::stop_token& stop) {
           std::max<int64_t>(gate_->connections.size() / ApiConnections::kMostOfAKind, 1);
       ration_at = now + crowds * kRationInterval / 2;
     }
-    watchful |= called;
     if (now >= sweep_at) {
       gate_->connections.sweep(now);
       sweep_at = now + kSweepInterval / 2;
     }
-    if (!called) continue;
-    if (gate_->serves_a_fleet && gate_->connections.is_behind(now)) {
-      std::this_thread::sleep_for(1ms);
-      continue;
-    }
-    Fd socket = accept_from(listener_);
-    if (!socket) std::this_thread::sleep_for(1ms);  // It may be for want of descriptors.
-    serve(socket);
-  }
+    return gate_->serves_a_fleet && gate_->connections.is_behind(now);
+  };
+  caravan::accept_all(
+      listener_, stop,
+      [&](const Fd& connection) {
+        watchful = true;
+        serve(connection);
+      },
+      [&] {
+        const bool was_watchful = watchful;
+        while (tend() && !stop.stop_requested()) std::this_thread::sleep_for(1ms);
+        return watchful || was_watchful ? kRationInterval : kSweepInterval;
+      });
 }
 
 void ApiServer::serve(const Fd& connection) {

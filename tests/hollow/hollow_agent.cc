@@ -135,7 +135,7 @@ void Agent::serve(const Fd& api_listener, const Fd& data_listener,
     ::poll(called.data(), called.size(), Hypervisor::kTickInterval / 2ms);
     if (called[0].revents != 0)
       (*server)->serve(connections.emplace_back(accept_from(api_listener)));
-    if (called[1].revents != 0) data_port_.accept_one(data_listener);
+    if (called[1].revents != 0) data_port_.greet(accept_from(data_listener));
     if (called[1].revents != 0 || !connections.empty() || !migrations_.attended().empty())
       needed_at = Clock::now();
     std::erase_if(connections, [](const Fd& socket) {

@@ -116,6 +116,23 @@ Result<Orphans> find_inheritance(const AgentOptions& options, HostRegistry& regi
   return others.arena ? std::move(others) : std::move(orphans);
 }
 
+// The processes of VMs that have left let go of a store file slowly, and a frozen one never does.
+// All that is lost with such a one is the rest of its minute of redirections.
+Result<std::unique_ptr<FrameStore>> open_store_once_free(const AgentOptions& options,
+                                                         Orphans& orphans, const Search& search) {
+  if (orphans.arena) return open_store(options, std::move(orphans.arena));
+  const Instant overdue = Clock::now() + 5s;
+  Result<std::unique_ptr<FrameStore>> store;
+  RETURN_IF_ERROR(persist(search, [&] {
+    store = open_store(options, std::nullopt);
+    if (errno_of(store.status()) != EWOULDBLOCK) return ok();
+    if (Clock::now() < overdue) return store.status();
+    for (const ProcessHandle& leaver : orphans.leavers) leaver.kill();
+    return orphans.leavers.empty() ? ok() : store.status();
+  }));
+  return store;
+}
+
 // Lent guests stay stopped until an agent runs, so a bad disk must not keep one from starting.
 Result<Fd> open_guest_log(const AgentOptions& options) {
   Result<Fd> log = open_file(guest_log(options), O_WRONLY | O_CREAT | O_APPEND);
@@ -287,9 +304,8 @@ bool every_vm_has_a_process(Host& host) {
   });
   catch_up([&] { return template_reports.restore(); });  // No running guest waits for it.
 
-  std::thread([&] {
-    keep_house(host, templates, migrations, guest_ports, events, loop, options.history);
-  }).detach();
+  start_thread(
+      [&] { keep_house(host, templates, migrations, guest_ports, events, loop, options.history); });
   Cached<api::Census> census = census_of(host);
   uptime.note_running();
   ports.open(host, templates, migrations, census);
@@ -336,7 +352,7 @@ Status run_agent(const AgentOptions& options) {
   StateFolder state_folder(options, orphans.claim);
   RETURN_IF_ERROR(state_folder.take(search_for(options, endings), !orphans.guests.empty()));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,
-                   open_store(options, std::move(orphans.arena)));
+                   open_store_once_free(options, orphans, search_for(options, endings)));
   records::Host record = record_of(options, ports, orphans, *store);
   // With no guest waiting, a name that is taken is found out while it is still safe to return.
   Result<Incarnation> self;
@@ -355,15 +371,15 @@ Status run_agent(const AgentOptions& options) {
   Hypervisor hypervisor(lock, std::move(store), processes);
   {
     const Locked locked(lock);
-    processes.adopt(orphans, hypervisor);
+    if (const Status adopted = processes.adopt(orphans, hypervisor); !adopted.ok()) quit(adopted);
     fit_cap(options, hypervisor.store());
     record.set_memory_cap_bytes(hypervisor.store().cap() * kPageBytes);
   }
-  std::thread([&] { processes.serve(hypervisor); }).detach();
+  start_thread([&] { processes.serve(hypervisor); });
   resume_guests_without_leave(platform, lock, hypervisor);
   Rivals rivals(peer_of(record), lock, hypervisor, registry, tls);
   ports.open_for(rivals);
-  std::thread([&] { rivals.keep_watch(); }).detach();
+  start_thread([&] { rivals.keep_watch(); });
 
   // The residents are served from here on. All else waits for etcd.
   if (!self.ok())

@@ -1,10 +1,10 @@
 #include "agent/daemon/data_port.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "base/accept/accept.h"
 #include "base/threads.h"
 #include "migration/transport/greeting.h"
 
@@ -17,15 +17,12 @@ void DataPort::open(Migrations& migrations, TemplateExchange& exchange) {
 }
 
 void DataPort::serve(const Fd& listener) {
-  while (true) {
-    wait_for(listener.get(), POLLIN, 1h);
-    accept_one(listener);
-  }
+  accept_all(listener, {}, [this](Fd caller) { greet(std::move(caller)); });
 }
 
-void DataPort::accept_one(const Fd& listener) {
+void DataPort::greet(Fd caller) {
   greeters_.acquire();
-  start_thread([this, socket = std::make_shared<Fd>(accept_from(listener))] {
+  start_thread([this, socket = std::make_shared<Fd>(std::move(caller))] {
     const Status admitted = *socket ? admit_caller(std::move(*socket)) : ok();
     if (!admitted.ok())
       spdlog::warn("turned away a caller on the data port: {}", message_of(admitted));

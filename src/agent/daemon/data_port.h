@@ -25,8 +25,8 @@ class DataPort {
   // Until then it answers only comparisons, and leaves other callers to wait.
   void open(Migrations& migrations, TemplateExchange& exchange);
 
-  [[noreturn]] void serve(const Fd& listener);
-  void accept_one(const Fd& listener);  // Of a caller that waits. It is greeted in the background.
+  void serve(const Fd& listener);  // For good.
+  void greet(Fd caller);           // In the background.
 
  private:
   // A link has its place from before its first stream is welcomed, so a caller learns if there is

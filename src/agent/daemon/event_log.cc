@@ -5,6 +5,7 @@
 
 #include "agent/host/arrived.h"
 #include "base/json/json.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "registry/account.h"
 #include "registry/backoff.h"
@@ -38,7 +39,7 @@ std::string trouble_of(const api::Migration& status) {
 }  // namespace
 
 EventLog::EventLog(HostRegistry& registry, std::string host)
-    : registry_(registry), host_(std::move(host)), courier_([this] { deliver(); }) {}
+    : registry_(registry), host_(std::move(host)), courier_(own_thread([this] { deliver(); })) {}
 
 EventLog::~EventLog() {
   const MutexLock lock(mutex_);

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/socket.h"
+#include "base/threads.h"
 
 namespace caravan {
 namespace {
@@ -34,7 +35,7 @@ void write_lines(int fd, std::string_view lines) {
 
 LogQueue::LogQueue(int fd) {
   set_pattern("%+");
-  std::thread([shared = shared_, fd] { shared->write_until_closed(fd); }).detach();
+  own_thread([shared = shared_, fd] { shared->write_until_closed(fd); }).detach();
 }
 
 LogQueue::~LogQueue() {

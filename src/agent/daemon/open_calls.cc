@@ -2,13 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/threads.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
 
 OpenCalls::OpenCalls(Security security) : security_(std::move(security)) {
   if (!security_) return;
-  watcher_ = std::jthread([this] {
+  watcher_ = own_thread([this] {
     ::pthread_setname_np(::pthread_self(), "open-calls");
     while (ending_.wait(250ms)) cancel_revoked();
   });

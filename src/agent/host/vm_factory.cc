@@ -152,11 +152,26 @@ class VmBatch {
     const auto over = [&] {
       return std::ranges::any_of(vms_, failed) || std::ranges::all_of(vms_, prepared);
     };
-    // Until then they can be neither deleted nor drained, so they go if their caller does.
-    for (const Instant until = host_.lock.now() + 1h; !host_.lock.wait_until(over, 1s);) {
+    const auto progress = [&] {
+      uint64_t sum = 0;
+      for (const auto& vm : vms_)
+        sum += vm->memory().pages_dirtied() + (vm->execution().booted() ? 1 : 0) +
+               (prepared(vm) ? 1 : 0);
+      return sum;
+    };
+    // Until then they can be neither deleted nor drained, so they go if their caller does. Looks
+    // are counted, and not time, since the whole host may have stood still.
+    constexpr int kMostIdleLooks = 15;
+    uint64_t last = progress();
+    for (int idle_looks = 0; !host_.lock.wait_until(over, 1s);) {
       if (called_off && called_off()) return error(Code::kCancelled, "its caller has gone");
-      if (host_.lock.now() > until)
-        return error(Code::kAborted, "the VMs have not finished preparing after an hour");
+      const uint64_t before = std::exchange(last, progress());
+      idle_looks = last == before ? idle_looks + 1 : 0;
+      const auto stuck = std::ranges::find_if_not(vms_, prepared);
+      if (idle_looks < kMostIdleLooks || stuck == vms_.end()) continue;
+      return error(Code::kAborted,
+                   "the process of VM {} has stood still for {} s as it started, so no VM was made",
+                   (*stuck)->name(), kMostIdleLooks);
     }
     const auto failure = std::ranges::find_if(vms_, failed);
     if (failure == vms_.end()) return ok();

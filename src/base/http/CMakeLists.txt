@@ -1,1 +1,1 @@
-caravan_library(http USES caravan::base PkgConfig::httplib)
+caravan_library(http USES caravan::accept OpenSSL::SSL PkgConfig::httplib)

@@ -38,13 +38,7 @@ void ignore_wishes(const httplib::Request& request) {
 }  // namespace
 
 HttpServer::HttpServer(std::vector<std::string> names)
-    : names_(std::move(names)), server_(make_bounded_server()) {
-  server_->set_tcp_nodelay(true);
-  // The default, SO_REUSEPORT, would let two agents split one port's requests between them.
-  server_->set_socket_options([](int socket) {
-    const int on = 1;
-    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  });
+    : names_(std::move(names)), server_(std::make_unique<BoundedServer>()) {
   server_->set_default_headers({
       {"Cache-Control", "no-store"},
       {"Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'"},
@@ -61,24 +55,16 @@ HttpServer::HttpServer(std::vector<std::string> names)
   });
 }
 
-HttpServer::~HttpServer() { server_->stop(); }
+HttpServer::~HttpServer() = default;
 
 void HttpServer::get(const std::string& route, Handler handler, Names names) {
   routes_[route] = {std::move(handler), names};
 }
 
 Result<Endpoint> HttpServer::start(Endpoint endpoint) {
-  int port = endpoint.port();
-  if (port == 0) {
-    port = server_->bind_to_any_port(endpoint.ip());
-  } else if (!server_->bind_to_port(endpoint.ip(), port)) {
-    port = -1;
-  }
-  if (port < 0) return os_error("cannot serve HTTP on {}", endpoint.to_string());
-  acceptor_ = std::jthread([this] { server_->listen_after_bind(); });
-  // Until then, `stop` would do nothing.
-  while (!server_->is_running()) std::this_thread::yield();
-  return endpoint.with_port(port);
+  Result<Endpoint> bound = server_->start(endpoint);
+  if (bound.ok()) return bound;
+  return with_errno(errno_of(bound.status()), "cannot serve HTTP on " + endpoint.to_string());
 }
 
 Result<HttpReply> HttpServer::answer(const httplib::Request& request) const {

@@ -4,18 +4,18 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "base/socket.h"
 #include "base/status.h"
 
 namespace httplib {
-class Server;
 struct Request;
 }  // namespace httplib
 
 namespace caravan {
+
+class BoundedServer;
 
 struct HttpReply {
   std::string body;
@@ -54,8 +54,7 @@ class HttpServer {
 
   const std::vector<std::string> names_;
   std::map<std::string, Route> routes_;
-  const std::unique_ptr<httplib::Server> server_;
-  std::jthread acceptor_;
+  const std::unique_ptr<BoundedServer> server_;
 };
 
 }  // namespace caravan

@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "base/file.h"
 #include "hypervisor/simulated/scenario/table_reader.h"
 
 namespace caravan {
@@ -71,7 +72,7 @@ Result<Settings> only_cluster(const fs::path& cluster_directory, const fs::path&
 
 }  // namespace
 
-fs::path local_cluster_directory() { return fs::absolute(caravan_home() / "cluster"); }
+fs::path local_cluster_directory() { return absolute_path(caravan_home() / "cluster"); }
 
 fs::path operator_file() {
   const fs::path own = users_folder("XDG_CONFIG_HOME", ".config") / kSettingsFile;

@@ -1,6 +1,7 @@
 #include "control/fleet/lease.h"
 
 #include "base/ids.h"
+#include "base/threads.h"
 
 namespace caravan {
 namespace {
@@ -28,13 +29,13 @@ Result<std::unique_ptr<LeasedKey>> LeasedKey::acquire(Store& store, const std::s
 }
 
 LeasedKey::LeasedKey(Store& store, const std::string& key, LeaseId lease)
-    : store_(store), first_lease_(lease), renewer_([this, &store, key, lease]() mutable {
+    : store_(store), first_lease_(lease), renewer_(own_thread([this, &store, key, lease]() mutable {
         while (ending_.wait(1s)) {
           if (lease != LeaseId::kNone && store.renew_lease(lease).value_or(true)) continue;
           lease = claim(store, key).value_or(LeaseId::kNone);
         }
         if (lease != LeaseId::kNone) store.revoke_lease(lease).IgnoreError();
-      }) {}
+      })) {}
 
 std::string LeasedKey::proof() const { return proof_of(first_lease_); }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/ids.h"
+#include "base/threads.h"
 #include "control/client/hosts.h"
 #include "control/fleet/forecast.h"
 #include "control/fleet/placement.h"
@@ -69,11 +70,11 @@ Stocking::Stocking(const Client& client, StockOrder order, const RollLog& log)
     : client_(client),
       order_(std::move(order)),
       log_(log),
-      thread_([this](const std::stop_token& stop) {
+      thread_(own_thread([this](const std::stop_token& stop) {
         if (const Status stocked = stock(stop); !stocked.ok() && !stop.stop_requested())
           log_.say(order_.spare, "gets no templates ahead of time: " + message_of(stocked));
         over_ = true;
-      }) {}
+      })) {}
 
 Status Stocking::stock(const std::stop_token& stop) const {
   ASSIGN_OR_RETURN(const AgentClient source, client_.agent(order_.source));

@@ -75,7 +75,8 @@ Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem:
     return os_error("cannot lock {}", path->string());
   RETURN_IF_ERROR(mark_in_use(file.get()));
   if (used_by_others(file.get()))
-    return error(Code::kInternal, "cannot lock {}: another process has it open", path->string());
+    return with_errno(
+        EWOULDBLOCK, fmt::format("cannot lock {}, which another process has open", path->string()));
   RETURN_IF_ERROR(check_is_store(file, bytes, *path));
   if (::ftruncate(file.get(), 0) != 0 || ::ftruncate(file.get(), static_cast<off_t>(bytes)) != 0 ||
       (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0 && errno != ENOSPC) ||

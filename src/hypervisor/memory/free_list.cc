@@ -64,9 +64,16 @@ std::optional<uint32_t> FreeList::choose_block(bool gaps_first) {
   std::optional<uint32_t> gapped = gapped_blocks_.next(gap_cursor_);
   if (!gapped) gapped = gapped_blocks_.next(0);
   if (whole && !(gaps_first && gapped) && back(*whole)) return whole;
-  if (!gapped) return std::nullopt;
-  gap_cursor_ = *gapped + 1;
-  return back(*gapped) ? gapped : std::nullopt;
+  if (gapped) gap_cursor_ = *gapped + 1;
+  if (gapped && back(*gapped)) return gapped;
+  // The disk is full, but a block keeps its space for as long as it has a warm frame.
+  for (uint32_t from = 0; from < warm_.size();) {
+    const std::optional<uint32_t> frame = warm_.next(from);
+    if (!frame) break;
+    if (back(*frame / kBlockFrames)) return *frame / kBlockFrames;
+    from = frames_of(*frame / kBlockFrames).end;
+  }
+  return std::nullopt;
 }
 
 // Sees that a block has its space on the disk, if there is one.
@@ -154,10 +161,11 @@ void FreeList::give_back(uint32_t first, uint32_t end) {
   const int file = arena_.frames_file().fd();
   const auto from = static_cast<off_t>(first * kPageBytes);
   const auto to = static_cast<off_t>(end * kPageBytes);
-  CHECK(::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, to - from) == 0);
+  const bool refused =
+      ::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, to - from) != 0;
   // The kernel cannot split a huge page while it is busy, and then keeps all of it without a word.
   const off_t data = ::lseek(file, from, SEEK_DATA);
-  const bool kept = data >= 0 && data < to;
+  const bool kept = refused || (data >= 0 && data < to);
   for (uint32_t frame = first; frame < end; ++frame) (kept ? warm_ : cold_).insert(frame);
 }
 

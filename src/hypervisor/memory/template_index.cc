@@ -6,7 +6,7 @@
 #include <atomic>
 #include <utility>
 
-#include "base/check.h"
+#include "base/insist.h"
 
 namespace caravan {
 namespace {
@@ -34,8 +34,10 @@ void TemplateIndex::write_label(TemplateSlot slot) const {
   Label label{.pages = entry.identity.pages, .held = entry.held};
   label.name = entry.identity.name;
   label.digest = entry.identity.digest;
-  CHECK(::pwrite(arena_.ledger_file().fd(), &label, sizeof(label), place_of(slot)) ==
-        sizeof(label));
+  insist("get memory for a template's label", [&] {
+    return ::pwrite(arena_.ledger_file().fd(), &label, sizeof(label), place_of(slot)) ==
+           sizeof(label);
+  });
 }
 
 TemplateIndex::TemplateIndex(const Arena& arena)
@@ -47,9 +49,10 @@ TemplateIndex::TemplateIndex(const Arena& arena)
   for (uint16_t number = 1; number <= kMaxTemplates; ++number) {
     const TemplateSlot slot{number};
     Label label{};
-    if (::pread(arena.ledger_file().fd(), &label, sizeof(label), place_of(slot)) != sizeof(label) ||
-        label.name.empty())
-      break;
+    insist("read a template's label", [&] {
+      return ::pread(arena.ledger_file().fd(), &label, sizeof(label), place_of(slot)) >= 0;
+    });
+    if (label.name.empty()) break;
     const TemplateIdentity identity{label.name.str(), label.digest.str(), label.pages};
     entries_.emplace(slot, Entry{.identity = identity, .held = label.held});
     slots_.emplace(identity, slot);

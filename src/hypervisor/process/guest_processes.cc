@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/insist.h"
 #include "hypervisor/process/instance.h"
 #include "hypervisor/process/orphans.h"
 
@@ -34,16 +35,17 @@ class Process final : public GuestProcess {
   Endpoint address_;
 };
 
+void unwatch(const Fd& epoll, const GuestHandles& handles) {
+  for (const int fd : {handles.from_guest.fd(), handles.process.fd()})
+    ::epoll_ctl(epoll.get(), EPOLL_CTL_DEL, fd, nullptr);
+}
+
 }  // namespace
 
 GuestProcesses::GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner,
                                GuestPorts& ports)
-    : lock_(lock),
-      arena_(arena),
-      spawner_(spawner),
-      ports_(ports),
-      epoll_(::epoll_create1(EPOLL_CLOEXEC)) {
-  CHECK(epoll_);
+    : lock_(lock), arena_(arena), spawner_(spawner), ports_(ports) {
+  insist("watch the VMs", [&] { return bool{epoll_ = Fd(::epoll_create1(EPOLL_CLOEXEC))}; });
 }
 
 Result<std::unique_ptr<GuestProcess>> GuestProcesses::start_process(const std::shared_ptr<Vm>& vm) {
@@ -56,20 +58,28 @@ Result<std::unique_ptr<GuestProcess>> GuestProcesses::start_process(const std::s
       spdlog::warn("VM {} gets no new process yet: {}", vm->name(), message_of(handles.status()));
   });
   RETURN_IF_ERROR(handles.status());
-  return watch(vm, *std::move(handles), Endpoint::of_socket(listener->socket), listener->lease);
+  const auto started = std::make_shared<GuestHandles>(*std::move(handles));
+  auto process = watch(vm, started, Endpoint::of_socket(listener->socket), listener->lease);
+  if (!process.ok()) {
+    started->process.kill();
+    lock_.unlocked([&] { started->process.reap(); });
+  }
+  return process;
 }
 
-void GuestProcesses::adopt(Orphans& orphans, Hypervisor& hypervisor) {
+Status GuestProcesses::adopt(Orphans& orphans, Hypervisor& hypervisor) {
   for (Orphans::Guest& guest : std::exchange(orphans.guests, {})) {
     const std::shared_ptr<Vm> vm = take_over(hypervisor, std::move(*guest.region));
     if (!vm) continue;
     const Endpoint address = vm->output().address();
-    ProcessGuest::of(*vm).attach(
-        watch(vm, std::move(guest.handles), address, ports_.lease(address.port())));
+    const auto handles = std::make_shared<GuestHandles>(std::move(guest.handles));
+    ASSIGN_OR_RETURN(auto process, watch(vm, handles, address, ports_.lease(address.port())));
+    ProcessGuest::of(*vm).attach(std::move(process));
     ProcessGuest::of(*vm).listen_at(ports_.address(address.port()));
   }
   if (!hypervisor.vms().empty()) spdlog::info("adopted {} VMs", hypervisor.vms().size());
   hypervisor.finish_adoption();
+  return ok();
 }
 
 Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) const {
@@ -92,18 +102,20 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
   return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest)};
 }
 
-std::unique_ptr<GuestProcess> GuestProcesses::watch(const std::shared_ptr<Vm>& vm,
-                                                    GuestHandles handles, Endpoint address,
-                                                    GuestPorts::Lease port) {
+Result<std::unique_ptr<GuestProcess>> GuestProcesses::watch(
+    const std::shared_ptr<Vm>& vm, const std::shared_ptr<GuestHandles>& handles, Endpoint address,
+    GuestPorts::Lease port) {
   const uint64_t key = next_key_ += 2;
-  const auto shared = std::make_shared<GuestHandles>(std::move(handles));
-  watched_[key] = {vm, shared, std::move(port)};
-  for (const auto& [fd, tag] :
-       {std::pair(shared->from_guest.fd(), key), std::pair(shared->process.fd(), key | kExited)}) {
+  for (const auto& [fd, tag] : {std::pair(handles->from_guest.fd(), key),
+                                std::pair(handles->process.fd(), key | kExited)}) {
     epoll_event event{.events = EPOLLIN, .data = {.u64 = tag}};
-    CHECK(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0);
+    if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0) continue;
+    const Status failure = os_error("cannot watch the process of VM {}", vm->name());
+    unwatch(epoll_, *handles);
+    return failure;
   }
-  return std::make_unique<Process>(lock_, shared, address);
+  watched_[key] = {vm, handles, std::move(port)};
+  return std::make_unique<Process>(lock_, handles, address);
 }
 
 void GuestProcesses::serve(Hypervisor& hypervisor) {
@@ -139,8 +151,7 @@ void GuestProcesses::dispatch(Hypervisor& hypervisor, uint64_t event) {
   }
 
   watched_.erase(found);
-  ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, handles->from_guest.fd(), nullptr);
-  ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, handles->process.fd(), nullptr);
+  unwatch(epoll_, *handles);
   handles->process.reap();
   if (!vm) return;
   if (vm->metadata().standing != Standing::kGone)

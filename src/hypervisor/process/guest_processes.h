@@ -27,7 +27,7 @@ class GuestProcesses final : public ProcessBackend {
   GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner, GuestPorts& ports);
 
   // Takes over the guests that an earlier agent left.
-  void adopt(Orphans& orphans, Hypervisor& hypervisor) REQUIRES(host_lock);
+  Status adopt(Orphans& orphans, Hypervisor& hypervisor) REQUIRES(host_lock);
 
   // Passes on the guests' events, and does the hypervisor's housekeeping in between.
   [[noreturn]] void serve(Hypervisor& hypervisor);
@@ -43,8 +43,10 @@ class GuestProcesses final : public ProcessBackend {
   Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) override
       REQUIRES(host_lock);
   Result<GuestHandles> spawn(const Vm& vm, const Fd& listener) const;
-  std::unique_ptr<GuestProcess> watch(const std::shared_ptr<Vm>& vm, GuestHandles handles,
-                                      Endpoint address, GuestPorts::Lease port) REQUIRES(host_lock);
+  Result<std::unique_ptr<GuestProcess>> watch(const std::shared_ptr<Vm>& vm,
+                                              const std::shared_ptr<GuestHandles>& handles,
+                                              Endpoint address, GuestPorts::Lease port)
+      REQUIRES(host_lock);
   void dispatch(Hypervisor& hypervisor, uint64_t event) REQUIRES(host_lock);
 
   HostLock& lock_;

@@ -14,11 +14,11 @@
 #include <map>
 #include <set>
 #include <sstream>
-#include <thread>
 
 #include "base/number.h"
 #include "base/process.h"
 #include "base/random.h"
+#include "base/threads.h"
 #include "hypervisor/process/abi/ledger_locks.h"
 #include "hypervisor/process/agent_area.h"
 
@@ -39,6 +39,11 @@ Result<struct stat> status_of(pid_t pid, GuestFd descriptor) {
   struct stat status {};
   if (::stat(path_of(pid, descriptor).c_str(), &status) == 0) return status;
   return os_error("cannot look at {}", path_of(pid, descriptor));
+}
+
+bool holds_a_file(pid_t pid, GuestFd descriptor) {
+  const Result<struct stat> status = status_of(pid, descriptor);
+  return status.ok() && S_ISREG(status->st_mode);
 }
 
 Result<Fd> reopen(pid_t pid, GuestFd descriptor) {
@@ -132,6 +137,7 @@ class Scan {
   std::vector<Orphans::Guest> guests;
   std::vector<ProcessHandle> forwarders;
   std::vector<ProcessHandle> sentinels;
+  std::vector<ProcessHandle> leavers;
 
  private:
   struct Found {
@@ -190,6 +196,8 @@ class Scan {
            {file.st_dev, file.st_ino}});
     } else if (!region.control().gate.stopped()) {
       process.kill();  // It could yet write to frames that are about to be reused.
+    } else if (holds_a_file(pid, kFramesFd)) {
+      leavers.push_back(std::move(process));
     }
     places_.insert(place);
     return ok();
@@ -260,7 +268,8 @@ Result<Orphans> look_once(const std::string& token, const Search& search) {
     ASSIGN_OR_RETURN(arena_lock, lock_arena(*scan.arena));
   }
   return Orphans{std::move(claim),       std::move(scan.arena),      std::move(arena_lock),
-                 std::move(scan.guests), std::move(scan.forwarders), std::move(scan.sentinels)};
+                 std::move(scan.guests), std::move(scan.forwarders), std::move(scan.sentinels),
+                 std::move(scan.leavers)};
 }
 
 // The guests of this user, in this network, of any cluster's host of this name, with their tokens.
@@ -398,7 +407,7 @@ Status forward_signals(const Spawner& spawner, const std::vector<Orphans::Guest>
   for (const Orphans::Guest& guest : guests) processes.push_back(guest.handles.process.fd());
   ASSIGN_OR_RETURN(ProcessHandle process,
                    spawner.spawn({"--forward-signals", std::to_string(guests.size())}, processes));
-  std::thread([process = std::move(process)] { process.reap(); }).detach();
+  start_thread([held = std::make_shared<ProcessHandle>(std::move(process))] { held->reap(); });
   return ok();
 }
 

@@ -35,6 +35,7 @@ struct Orphans {
   std::vector<Guest> guests;  // All of that arena, and no two of one name.
   std::vector<ProcessHandle> forwarders;
   std::vector<ProcessHandle> sentinels;  // See agent/daemon/uptime.h.
+  std::vector<ProcessHandle> leavers;    // Their VMs have left, but they still hold an arena.
 
   // Ends the forwarders, once this agent has its own or needs none.
   void end_forwarders();

@@ -44,7 +44,7 @@ Status wait_until_ready(const std::string& name, const Daemon& daemon,
 }  // namespace
 
 Result<std::unique_ptr<Cluster>> Cluster::start(const ClusterOptions& options) {
-  const fs::path directory = fs::absolute(options.directory);
+  const fs::path directory = absolute_path(options.directory);
   ASSIGN_OR_RETURN(Fd lock, claim_cluster_folder(directory));
   std::unique_ptr<Cluster> cluster(new Cluster(directory, std::move(lock)));
   cluster->other_build_ = options.other_build;
@@ -133,7 +133,7 @@ Result<Endpoint> Cluster::start_page() {
 // This build's `caravan`, or the other's, pointed at the cluster.
 std::vector<std::string> Cluster::own_command(std::initializer_list<std::string> words) const {
   const fs::path folder = other_build_.empty() ? own_program().parent_path() : other_build_;
-  std::vector<std::string> command = {fs::absolute(folder / "caravan")};
+  std::vector<std::string> command = {absolute_path(folder / "caravan")};
   command.insert(command.end(), words);
   command.push_back("--etcd=" + settings_.etcd_urls);
   command.push_back(settings_.insecure ? "--insecure" : "--certs=" + settings_.certs.string());

@@ -22,7 +22,10 @@ Status start_sweeper(const std::string& token) {
       open_file(named ? fmt::format("/proc/self/fd/{}", int{kFramesFd}) : "/dev/null", O_PATH));
   const SpawnOptions options{{SpawnOptions::kDevNull, SpawnOptions::kDevNull, STDERR_FILENO,
                               ledger.get(), store_file.get()}};
-  return spawn({own_program().replace_filename("caravan"), "--agent", token, "--sweep"}, options)
+  std::error_code unknown;  // A VM must not end for want of it, as it would in `own_program`.
+  std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", unknown);
+  if (unknown) return with_errno(unknown.value(), "cannot find the sweeper");
+  return spawn({program.replace_filename("caravan"), "--agent", token, "--sweep"}, options)
       .status();
 }
 

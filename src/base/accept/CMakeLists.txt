@@ -1,0 +1,1 @@
+caravan_library(accept USES caravan::base spdlog::spdlog)

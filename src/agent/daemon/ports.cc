@@ -2,8 +2,7 @@
 
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 #include <spdlog/spdlog.h>
-
-#include <thread>
+#include "base/threads.h"
 
 namespace caravan {
 namespace {
@@ -49,7 +48,7 @@ Status Ports::listen_for_http(Endpoint address) {
 
 void Ports::open_for(Rivals& rivals) {
   data_port_ = std::make_unique<DataPort>(tls_, &rivals);
-  std::thread([this] { data_port_->serve(data_listener_); }).detach();
+  start_thread([this] { data_port_->serve(data_listener_); });
 }
 
 void Ports::open(Host& host, Templates& templates, Migrations& migrations,

@@ -107,13 +107,15 @@ Instant prolong_stop(Host& host, const Vm& vm) {
 
 Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
                        const std::function<Status(Vm&)>& work) {
-  // Those that only stop it for a while can simply take turns.
+  // Those that only stop it for a while can simply take turns. A migration or a quarantine may
+  // last.
   host.lock.wait_until(
       [&]() REQUIRES(host_lock) {
         const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
-        return !vm || vm->idle() || vm->observer != nullptr;
+        return !vm || vm->idle() || vm->observer != nullptr ||
+               vm->activity == Activity::kQuarantined;
       },
-      1min);
+      30s);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.idle(name));
   vm->activity = activity;
   const absl::Cleanup done = [&] { vm->activity = Activity::kNone; };

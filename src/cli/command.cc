@@ -17,6 +17,7 @@
 #include "cli/command_line.h"
 #include "cli/vocabulary.h"
 #include "control/client/unsettled.h"
+#include "registry/doubt.h"
 
 namespace caravan {
 namespace {
@@ -187,7 +188,9 @@ Result<Settings> Program::settings() const {
 
 Result<Client> Program::connect() const {
   ASSIGN_OR_RETURN(const Settings complete, settings());
-  return connect_with(complete);
+  ASSIGN_OR_RETURN(const Client client, connect_with(complete));
+  client_ = client;
+  return client;
 }
 
 void Program::choose_with(CLI::App& command, Action action) {
@@ -215,8 +218,10 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
   const CLI::Option& output = *root_.get_option("--output");
   wants_json_ = !output.empty() && output.as<std::string>() == "json";
   Result<Report> report = chosen_();
-  if (!report.ok()) return with_suggestion(report.status(), *this);
-  return report;
+  if (report.ok() || is_unsettled(report.status())) return report;
+  // Whichever step has met silence, an earlier one may have had its effect.
+  const bool acted = client_ && client_->has_sent_orders();
+  return with_suggestion(acted ? with_doubt(report.status()) : report.status(), *this);
 }
 
 int Program::run(int argc, const char* const* argv) {

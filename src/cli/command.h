@@ -84,6 +84,7 @@ class Program {
   CLI::App root_;
   Settings settings_;
   Action chosen_;
+  mutable std::optional<Client> client_;  // The latest that `connect` has given.
   bool wants_json_ = false;
 };
 

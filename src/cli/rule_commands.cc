@@ -24,11 +24,10 @@ struct LabelFlags {
   LabelChange change;
 };
 
-Result<Rules> describe_rules(const Client& client) {
-  ASSIGN_OR_RETURN(Rules rules, read_rules(client.store()));
-  ASSIGN_OR_RETURN(const RuleMap map, read_rule_map(client));
-  for (api::Rule& rule : rules) rule = map.describe(rule);
-  return rules;
+Result<Rules> sound_rules(const Client& client) {
+  ASSIGN_OR_RETURN(RuleList list, describe_rules(client));
+  for (const auto& [name, damage] : list.damaged) warn(message_of(damage));
+  return std::move(list.rules);
 }
 
 std::string format_rules(const Rules& rules) {
@@ -61,14 +60,15 @@ Result<Report> create(const Client& client, const RuleFlags& flags) {
   record(client, {"create-rule", fmt::format("rule {}: {} {}", rule.name(), format_labels(selector),
                                              enum_name(rule.kind()))});
   RETURN_IF_ERROR(put_in_force(client.store()));
-  ASSIGN_OR_RETURN(const RuleMap map, read_rule_map(client));
-  rule = map.describe(rule);
+  ASSIGN_OR_RETURN(const Rules rules, sound_rules(client));
+  if (const auto made = std::ranges::find(rules, flags.name, &api::Rule::name); made != rules.end())
+    rule = *made;
   warn_if_broken(rule);
   return Report{as_json(rule), format_rules({rule})};
 }
 
 Result<Report> list(const Client& client) {
-  ASSIGN_OR_RETURN(const Rules rules, describe_rules(client));
+  ASSIGN_OR_RETURN(const Rules rules, sound_rules(client));
   return Report{as_json(rules), format_rules(rules)};
 }
 
@@ -76,6 +76,27 @@ Result<Report> remove(const Client& client, const std::string& name) {
   RETURN_IF_ERROR(delete_rule(client.store(), name));
   record(client, {"delete-rule", "rule " + name});
   return Report{Json{{"deleted", name}}, fmt::format("Deleted rule {}.\n", name)};
+}
+
+// If one VM fails, the labels of those before it are still recorded, and put in force.
+Status relabel(const Client& client, const std::vector<records::Vm>& vms,
+               const LabelChange& change) {
+  std::vector<std::string> done;
+  Status outcome;
+  for (const records::Vm& vm : vms) {
+    outcome = change_labels(client.store(), vm, change);
+    if (!outcome.ok()) break;
+    done.push_back(vm.name());
+  }
+  if (done.empty()) return outcome;
+  std::string what = fmt::format("VMs {}:", absl::StrJoin(done, ","));
+  if (!change.set.empty()) what += " " + format_labels(change.set);
+  if (!change.removed.empty()) what += " without " + absl::StrJoin(change.removed, ",");
+  record(client, {"label", what});
+  outcome.Update(put_in_force(client.store()));
+  if (done.size() == vms.size()) return outcome;
+  return error(Code::kAborted, "the labels of {} are changed, but then: {}",
+               absl::StrJoin(done, ", "), message_of(outcome));
 }
 
 Result<Report> label(const Client& client, const LabelFlags& flags) {
@@ -89,15 +110,9 @@ Result<Report> label(const Client& client, const LabelFlags& flags) {
   for (const std::string& name : flags.vms) {
     ASSIGN_OR_RETURN(vms.emplace_back(), client.registry().vm(name));
   }
-  for (const records::Vm& vm : vms)
-    RETURN_IF_ERROR(change_labels(client.store(), vm, flags.change));
-  std::string what = fmt::format("VMs {}:", absl::StrJoin(flags.vms, ","));
-  if (!flags.change.set.empty()) what += " " + format_labels(flags.change.set);
-  if (!flags.change.removed.empty()) what += " without " + absl::StrJoin(flags.change.removed, ",");
-  record(client, {"label", what});
-  RETURN_IF_ERROR(put_in_force(client.store()));
+  RETURN_IF_ERROR(relabel(client, vms, flags.change));
 
-  ASSIGN_OR_RETURN(const Rules rules, describe_rules(client));
+  ASSIGN_OR_RETURN(const Rules rules, sound_rules(client));
   for (const api::Rule& rule : rules) {
     if (std::ranges::find_first_of(rule.vms(), flags.vms) != rule.vms().end()) warn_if_broken(rule);
   }

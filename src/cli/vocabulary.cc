@@ -29,8 +29,9 @@ Result<Words> names_of(const std::string& kind, const Program& program) {
     ASSIGN_OR_RETURN(const Rolls heads, read_roll_heads(client.store()));
     for (const api::Roll& head : heads) names.push_back(head.id());
   } else if (kind == "rule") {
-    ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
-    for (const api::Rule& rule : rules) names.push_back(rule.name());
+    ASSIGN_OR_RETURN(const RuleList list, list_rules(client.store()));
+    for (const api::Rule& rule : list.rules) names.push_back(rule.name());
+    for (const auto& [name, damage] : list.damaged) names.push_back(name);
   } else if (kind == "migration") {
     ASSIGN_OR_RETURN(const auto migrations, client.registry().migrations());
     for (const MigrationEntry& each : migrations) names.push_back(each.record.status().id());

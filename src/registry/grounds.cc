@@ -32,6 +32,8 @@ Grounds grounds_of(const std::string& caller, const Request& request) {
   switch (request.call_case()) {
     case Request::kRegisterHost:
       return {.fences = {only(keys::incarnation(caller))}};
+    case Request::kPublishRoster:
+      return {.fences = {only(keys::roster(caller))}};
     case Request::kCordon:
       return {.fences = {only(keys::cordoned(caller))}};
     case Request::kReadPorts:
@@ -66,6 +68,7 @@ Grounds grounds_of(const std::string& caller, const Request& request) {
     case Request::kRecordKept:
       return {.records = {record}, .fences = {only(keys::kept(id))}};
     case Request::kRecordEnding:
+      return {.records = ends, .fences = {only(keys::ending(id))}};
     case Request::kCloseMigration:
     case Request::kFindMigration:
       return {.records = ends};

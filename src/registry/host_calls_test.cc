@@ -94,6 +94,30 @@ TEST_F(Calls, ALateCordonDoesNotUndoAnOperatorsUncordon) {
   EXPECT_TRUE(must(registry_.host("a")).cordoned);
 }
 
+TEST_F(Calls, ALateRosterDoesNotReplaceTheNext) {
+  must(a_.sync());
+  records::Roster roster;
+  roster.add_vms()->set_address("192.0.2.1:7401");
+  roster.mutable_vms(0)->set_state(api::Vm::PAUSED);
+  const calls::Request late = hold_back([&] { return a_.publish_roster(roster); });
+  roster.mutable_vms(0)->set_state(api::Vm::RUNNING);
+  must(a_.publish_roster(roster));
+  must(deliver(late));
+  EXPECT_EQ(must(registry_.rosters()).at("a").vms(0).state(), api::Vm::RUNNING);
+}
+
+TEST_F(Calls, ALateEndingDoesNotReplaceTheNext) {
+  open_migration();
+  commit();
+  api::Migration status = move_of(vms_, "m-1", {"b"}).status();
+  status.set_state(api::Migration::ABORTED);
+  const calls::Request late = hold_back([&] { return a_.record_ending(status); });
+  status.add_resolved_vms("vm0");
+  must(a_.record_ending(status));
+  must(deliver(late));
+  EXPECT_THAT(must(registry_.migration("m-1")).ending->resolved_vms(), ElementsAre("vm0"));
+}
+
 TEST_F(Calls, ALateRegistrationDoesNotReplaceTheAgent) {
   start("d");
   const calls::Request first = sent_.back();

@@ -6,6 +6,7 @@
 
 #include "base/number.h"
 #include "registry/access.h"
+#include "registry/doubt.h"
 #include "registry/generation.h"
 #include "registry/keys.h"
 #include "registry/marks.h"
@@ -43,9 +44,10 @@ class Remover {
     const Status status = until_applied([&] { return attempt(); });
     if (status.ok()) return removed_at_;
     if (!in_doubt_ && deleted_.empty()) return status;
-    return error(status.code(), "{}; host {} may have been deleted{}{}; see `caravan host list`",
-                 message_of(status), host_, deleted_.empty() ? "" : ", and with it the VMs ",
-                 fmt::join(deleted_, ", "));
+    return error(status.code(),
+                 "{}; host {} may have been deleted{}{}, all the same; see `caravan host list`",
+                 message_without_doubt(status), host_,
+                 deleted_.empty() ? "" : ", and with it the VMs ", fmt::join(deleted_, ", "));
   }
 
  private:
@@ -88,21 +90,20 @@ class Remover {
     parts.resize(std::min(parts.size(), kMaxGroup));
     write.add_parts(std::move(parts));
     if (last) write.writes = forgetting(now);
-    write.reads = {{KeyRange::only(keys::incarnation(host_))},
-                   {KeyRange::only(keys::host_record(host_))}};
+    write.reads = {{KeyRange::only(keys::incarnation(host_))}};
 
     in_doubt_ = true;
     ASSIGN_OR_RETURN(const Store::Reply after, store_.transact(write));
-    removed_at_ = after.revision;
-    // A write that was not applied may have been the second run of one that was.
-    if (!last) {
-      if (after.applied) left_ = left_.subspan(vms.size());
+    in_doubt_ = false;
+    if (!after.applied) {
+      deleted_.resize(deleted_before);
       return false;
     }
-    in_doubt_ = false;
-    deleted_.resize(deleted_before);
-    return after.has(keys::incarnation(host_), next_incarnation(now)) &&
-           !after.has(keys::host_record(host_));
+    left_ = left_.subspan(vms.size());
+    // The host may have come back between two runs of the write.
+    const bool back = !after.has(keys::incarnation(host_), next_incarnation(now));
+    removed_at_ = back ? now.revision : after.revision;
+    return last;
   }
 
   std::vector<Condition> unchanged(const Snapshot& now) const {

@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "registry/calls_testing.h"
+#include "registry/receipts.h"
 
 namespace caravan {
 namespace {
@@ -33,7 +34,7 @@ TEST_F(HostRemovals, AHostGoesWithItsVmsAndItsAgentIsShutOut) {
   expect_refusal(look_at("a"));
   must(a_.sign_off());
   store_->repeats = true;
-  must(remove_host(*store_, look_at("a")));
+  must(remove_host(*with_receipts(store_), look_at("a")));
   store_->repeats = false;
   EXPECT_THAT(must(registry_.hosts()), SizeIs(2));
   EXPECT_THAT(must(registry_.vms()), IsEmpty());

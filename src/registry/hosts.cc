@@ -96,16 +96,17 @@ Status check_held(const Incarnation& self, const std::string& address, const Sna
 }
 
 Status set_cordon(Store& store, const std::string& host, const std::optional<std::string>& by,
-                  const std::string& reason = "") {
+                  const std::string& reason = "", bool (*yields)(const std::string&) = nullptr) {
   const std::string key = keys::cordoned(host);
   bool was_cordoned = false;
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, store.read({KeyRange::under(keys::host(host))}));
     RETURN_IF_ERROR(host_in(before, host).status());
+    const bool cordoned = before.value_of(key).starts_with(keys::kBy);
     std::string value = by ? keys::kBy + *by : keys::kNo;
     if (!reason.empty()) {
       value += '\n' + reason;
-    } else if (by && before.value_of(key).starts_with(keys::kBy)) {
+    } else if (by && cordoned && (yields == nullptr || !yields(before.value_of(key)))) {
       value = before.value_of(key);
     }
     const KeyRange hold = KeyRange::only(keys::held(host));
@@ -113,8 +114,7 @@ Status set_cordon(Store& store, const std::string& host, const std::optional<std
       return error(Code::kFailedPrecondition, "a roll has {} in hand; see `caravan fleet status`",
                    host);
     }
-    // A write that was not applied may have been the second run of one that was.
-    const bool cordoned = before.value_of(key).starts_with(keys::kBy);
+    // An operator lifts only the cordon that they can have seen.
     if (std::exchange(was_cordoned, cordoned) && cordoned && !by)
       return error(Code::kAborted, "host {0} has been cordoned again; see `caravan host show {0}`",
                    host);
@@ -125,7 +125,7 @@ Status set_cordon(Store& store, const std::string& host, const std::optional<std
         .writes = {{key, value}},
         .reads = {{KeyRange::only(key)}}};
     ASSIGN_OR_RETURN(const auto after, store.transact(write));
-    return after.has(key, value);
+    return after.applied || after.has(key, value);
   });
 }
 
@@ -225,8 +225,9 @@ Result<std::vector<HostEntry>> Registry::holders_of(const std::string& name) {
   return those_alive(*store_, names);
 }
 
-Status Registry::cordon(const std::string& host, const std::string& by, const std::string& reason) {
-  return set_cordon(*store_, host, by, reason);
+Status Registry::cordon(const std::string& host, const std::string& by, const std::string& reason,
+                        bool (*yields)(const std::string&)) {
+  return set_cordon(*store_, host, by, reason, yields);
 }
 
 Status Registry::uncordon(const std::string& host) {

@@ -168,6 +168,7 @@ inline std::string forgotten_hook(Name host) { return "/caravan/generation/hooks
 inline std::string run() { return "/caravan-run"; }
 inline std::string ended_run(Name id = "") { return "/caravan-runs/" + id; }
 inline std::string restored() { return "/caravan-restored"; }  // Once a snapshot ever was.
+inline std::string receipt(Name id) { return "/caravan-receipts/" + id; }  // See receipts.h.
 
 inline std::string certs() { return "/caravan/certs/"; }
 inline std::string revocations() { return certs() + "revoked"; }

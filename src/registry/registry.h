@@ -51,8 +51,9 @@ class Registry {
   Result<std::vector<HostEntry>> hosts();
   Result<bool> is_alive(const std::string& host);  // Never stale.
   // A host that is cordoned already stays in the name of whoever did that, unless there is a new
-  // reason.
-  Status cordon(const std::string& host, const std::string& by, const std::string& reason = "");
+  // reason or that cordon `yields`.
+  Status cordon(const std::string& host, const std::string& by, const std::string& reason = "",
+                bool (*yields)(const std::string& cordon) = nullptr);
   Status uncordon(const std::string& host);
 
   // Ports.

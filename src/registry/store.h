@@ -111,7 +111,7 @@ struct Transaction {
 
 // Thread-safe. After UNAVAILABLE a transaction may have happened, or may yet. A store may also try
 // one more than once, so its conditions must make a second or a late run harmless, and `applied`
-// may be false because an earlier run succeeded.
+// may be false because an earlier run succeeded. receipts.h spares operators' programs that.
 class Store {
  public:
   struct Reply : Snapshot {

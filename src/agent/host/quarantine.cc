@@ -7,6 +7,8 @@
 #include "agent/host/reconciler.h"
 #include "agent/host/vms.h"
 #include "migration/protocol/timing.h"
+#include "registry/doubt.h"
+#include "registry/ownership.h"
 
 namespace caravan {
 namespace {
@@ -30,6 +32,41 @@ uint64_t epoch_of_revival(uint64_t epoch, const api::ReviveVmRequest& request) {
   return epoch + kRevivalLeap;
 }
 
+struct Revival {
+  Status write() const { return host.registry.revive_vm(record, seen, round); }
+
+  // For a write that had no answer. Its permit may have ended since.
+  Result<bool> is_on_record() const {
+    const Status repeated = write();
+    if (repeated.ok()) return true;
+    if (absl::IsUnavailable(repeated)) return repeated;
+    ASSIGN_OR_RETURN(const std::vector<records::Vm> found, host.registry.locate({&record, 1}));
+    return !found.empty() && same_place(found.front(), record);
+  }
+
+  void conclude(bool recorded) const REQUIRES(host_lock) {
+    vm->activity = recorded ? Activity::kNone : Activity::kQuarantined;
+    if (!recorded) return;
+    vm->metadata().epoch = Epoch{record.epoch()};
+    vm->take_residence();
+    vm->metadata().migration = "";
+  }
+
+  // Meanwhile nothing frees the copy, since the record may have stopped every other.
+  void conclude_when_known() const {
+    Result<bool> recorded;
+    while (absl::IsUnavailable((recorded = is_on_record()).status())) host.platform.sleep(250ms);
+    const Locked locked(host.lock);
+    conclude(recorded.value_or(false));
+  }
+
+  Host& host;
+  std::shared_ptr<Vm> vm;
+  records::Vm record;
+  Epoch seen;
+  std::string round;
+};
+
 }  // namespace
 
 void keep_in_quarantine(Vm& vm) {
@@ -51,19 +88,21 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   vm->activity = Activity::kReviving;
   records::Vm record = host.record_of(*vm);
   record.set_epoch(epoch_of_revival(record.epoch(), request));
-  const std::string round = vm->metadata().migration.str();
-  const auto write_record = [&]() -> Status {
-    host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
-    return host.registry.revive_vm(record, Epoch{request.recorded_epoch()}, round);
-  };
+  const Revival revival{host, vm, record, Epoch{request.recorded_epoch()},
+                        vm->metadata().migration.str()};
   Status recorded;
-  host.lock.unlocked([&] { recorded = write_record(); });
-  vm->activity = recorded.ok() ? Activity::kNone : Activity::kQuarantined;
-  RETURN_IF_ERROR(recorded);
-  vm->metadata().epoch = Epoch{record.epoch()};
-  vm->take_residence();
-  vm->metadata().migration = "";
-  return ok();
+  host.lock.unlocked([&] {
+    host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
+    recorded = revival.write();
+  });
+  if (absl::IsUnavailable(recorded)) {
+    host.platform.spawn("revive", [revival] { revival.conclude_when_known(); });
+  } else {
+    revival.conclude(recorded.ok());
+  }
+  return with_doubt(recorded,
+                    "; the VM may have been revived all the same, and will then run once its host "
+                    "reaches etcd; see `caravan vm list`");
 }
 
 Status discard_vm(Host& host, const std::string& name) {

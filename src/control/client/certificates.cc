@@ -123,12 +123,20 @@ Result<Delivery> deliver_revocations(const Client& client, const std::filesystem
 Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts) {
   std::map<std::string, int64_t> expiries;
   for (const std::span<const Issued> batch : batches_of(hosts, Transaction::kMaxOperations / 2)) {
-    Transaction write;
+    std::vector<Write> writes;
+    std::vector<KeyRange> ranges;
     for (const Issued& issued : batch) {
-      if (expiries.emplace(issued.holder.name, issued.expires_unix_ms).second)
-        write.writes.push_back({keys::renewal(issued.holder.name), issued.pem});
+      if (!expiries.emplace(issued.holder.name, issued.expires_unix_ms).second) continue;
+      writes.push_back({keys::renewal(issued.holder.name), issued.pem});
+      ranges.push_back(KeyRange::only(writes.back().key));
     }
-    RETURN_IF_ERROR(client.store().transact(write).status());
+    RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+      ASSIGN_OR_RETURN(const Snapshot before, client.store().read(ranges));
+      Transaction write{.writes = writes};
+      for (const KeyRange& key : ranges)
+        write.conditions.push_back(Condition::not_written_since(key, before.revision));
+      return try_write(client.store(), write);
+    }));
   }
   const auto has_it = [&](const AgentClient& agent) {
     const Result<api::Host> said = agent.get_host();

@@ -38,11 +38,12 @@ class Client::Channels {
       GUARDED_BY(mutex_);
 };
 
-Client::Client(std::shared_ptr<Store> store, Security security)
+Client::Client(std::shared_ptr<Store> store, Security security, OrdersSent sent)
     : store_(std::move(store)),
       registry_(std::make_shared<Registry>(store_)),
       security_(std::move(security)),
-      channels_(std::make_shared<Channels>()) {}
+      channels_(std::make_shared<Channels>()),
+      sent_(std::move(sent)) {}
 
 Result<Client> Client::connect(const Settings& settings) {
   Security security;
@@ -50,8 +51,10 @@ Result<Client> Client::connect(const Settings& settings) {
     ASSIGN_OR_RETURN(security, Keyring::of_person(settings.certs));
   }
   ASSIGN_OR_RETURN(auto store, connect_to_etcd(settings.etcd_urls, security));
+  auto sent = std::make_shared<std::atomic<bool>>();
+  store = with_receipts(std::move(store), sent);
   if (security) store = store_for_person(std::move(store), security);
-  return Client(std::move(store), std::move(security));
+  return Client(std::move(store), std::move(security), std::move(sent));
 }
 
 std::string Client::operator_name() const {

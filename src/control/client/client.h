@@ -7,6 +7,7 @@
 #include "control/client/agent_client.h"
 #include "control/client/settings.h"
 #include "registry/events.h"
+#include "registry/receipts.h"
 #include "registry/registry.h"
 #include "security/credentials.h"
 
@@ -21,7 +22,8 @@ class Client {
   // Reads the certificates. Nothing is contacted until it is needed.
   static Result<Client> connect(const Settings& settings);
 
-  Client(std::shared_ptr<Store> store, Security security);
+  Client(std::shared_ptr<Store> store, Security security,
+         OrdersSent sent = std::make_shared<std::atomic<bool>>());
 
   Registry& registry() const { return *registry_; }
   Store& store() const { return *store_; }
@@ -30,6 +32,8 @@ class Client {
   std::string operator_name() const;
   // Adds to the fleet's events, in that name.
   Status record(const std::vector<Deed>& deeds) const;
+  // Whether it may have changed the fleet, through the registry or an agent.
+  bool has_sent_orders() const { return *sent_; }
 
   // A connection costs milliseconds of processor time. For as long as one of these is kept, others
   // for the same agent share its connection.
@@ -47,6 +51,7 @@ class Client {
   std::shared_ptr<Registry> registry_;
   Security security_;
   std::shared_ptr<Channels> channels_;
+  OrdersSent sent_;
 };
 
 }  // namespace caravan

@@ -75,17 +75,7 @@ Status check_held(Store& store, const std::string& host, const std::string& roll
 }
 
 Status take_cordon(const Client& client, const std::string& host, const std::string& reason) {
-  const std::string key = keys::cordoned(host);
-  const std::string name = client.operator_name();
-  return until_applied([&]() -> Result<bool> {
-    RETURN_IF_ERROR(client.registry().cordon(host, name, reason));
-    ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::only(key)}));
-    const std::string cordon = found.value_of(key);
-    if (!is_only_a_rolls(cordon)) return cordon.starts_with(keys::kBy);  // Or the roll has left.
-    return try_write(client.store(),
-                     {{Condition::not_written_since(KeyRange::only(key), found.revision)},
-                      {{key, keys::kBy + name}}});
-  });
+  return client.registry().cordon(host, client.operator_name(), reason, is_only_a_rolls);
 }
 
 Result<Cordon> read_cordon(Store& store, const std::string& host) {

@@ -90,7 +90,7 @@ Result<Migration> refuse(const Client& client, const std::string& source,
     status.set_unshared_bytes(status.unshared_bytes() + guest.pages() * kPageBytes);
   }
   if (request.options().dry_run()) return status;
-  RETURN_IF_ERROR(client.registry().close_migration(status, /*overwrite=*/true));
+  RETURN_IF_ERROR(client.registry().close_migration(status, /*overwrite=*/false));
   const Deed deed{request.drain() ? "drain" : "migrate",
                   fmt::format("{} VMs", status.vms_size()),
                   status.id(),

@@ -26,6 +26,15 @@
 namespace caravan {
 namespace {
 
+Status forget_hook(Store& store, const std::string& host) {
+  const KeyRange key = KeyRange::only(keys::forgotten_hook(host));
+  ASSIGN_OR_RETURN(const Snapshot found, store.read({key}));
+  if (found.entries.empty()) return ok();
+  return store
+      .transact({{Condition::not_written_since(key, found.revision)}, {Write::erase(key.begin)}})
+      .status();
+}
+
 // Looks often at first, since most waits are short.
 class Poll {
  public:
@@ -133,9 +142,8 @@ Result<std::string> HostTask::clear_for_hook() const {
 // An operator who retries a host that was left cordoned has looked at it.
 Result<std::string> HostTask::find_forgotten_hook() const {
   const std::string key = keys::forgotten_hook(host.name());
-  Transaction look{.reads = {{KeyRange::only(key)}}, .ordered = true};
-  if (host.half_serviced()) look.writes = {Write::erase(key)};
-  ASSIGN_OR_RETURN(const auto found, client.store().transact(look));
+  if (host.half_serviced()) RETURN_IF_ERROR(forget_hook(client.store(), host.name()));
+  ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::only(key)}));
   if (!found.has(key)) return "";
   if (found.has(key, keys::kAnyRoll))
     return "it has lost its state folder, and a hook that etcd has forgotten may still run there";
@@ -155,9 +163,7 @@ void HostTask::end_hook() const {
 void HostTask::note_return(const AgentClient& agent) const {
   agent.note_hook(roll, /*running=*/false).IgnoreError();
   if (host.hook_ended_unix_ms() != 0) return;
-  client.store()
-      .transact({.writes = {Write::erase(keys::forgotten_hook(host.name()))}})
-      .IgnoreError();
+  forget_hook(client.store(), host.name()).IgnoreError();
 }
 
 void HostTask::outlast_moves() const {

@@ -31,9 +31,9 @@ Status validate_rule(const api::Rule& rule, const std::string& key) {
 
 // `find_vms` gives VMs with the host at which each is to be counted.
 template <typename FindVms>
-Result<RuleMap> map_rules(Store& store, const FindVms& find_vms) {
+Result<RuleMap> map_rules(Store& store, const std::vector<api::Rule>& rules,
+                          const FindVms& find_vms) {
   RuleMap map;
-  ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(store));
   if (rules.empty()) return map;
   ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, find_vms());
   ASSIGN_OR_RETURN(const auto labels, read_labels(store, vms));
@@ -137,9 +137,11 @@ Status put_in_force(Store& store) {
   const KeyRange turns = KeyRange::under(keys::placing(""));
   ASSIGN_OR_RETURN(const Snapshot rules, store.read({KeyRange::under(keys::rule())}));
   if (names_under(rules, keys::rule()).empty()) return ok();
-  RETURN_IF_ERROR(
-      store.transact({.writes = {{keys::proviso(kEdition), std::to_string(fresh_seed())}}})
-          .status());
+  // An edition that another command has made since serves as well.
+  const KeyRange edition = KeyRange::only(keys::proviso(kEdition));
+  RETURN_IF_ERROR(try_write(store, {{Condition::not_written_since(edition, rules.revision)},
+                                    {{edition.begin, std::to_string(fresh_seed())}}})
+                      .status());
   ASSIGN_OR_RETURN(Snapshot earlier, store.read({turns}));
   for (const Instant began = Clock::now();
        !earlier.entries.empty() && Clock::now() - began < LeasedKey::kLife;) {
@@ -153,23 +155,46 @@ Status put_in_force(Store& store) {
   return ok();
 }
 
-Result<std::vector<api::Rule>> read_rules(Store& store) {
+Result<RuleList> list_rules(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store.read({KeyRange::under(keys::rule())}));
-  std::vector<api::Rule> rules;
+  RuleList list;
   for (const std::string& name : names_under(snapshot, keys::rule())) {
-    // To pass over a damaged rule would be to break it in silence.
-    ASSIGN_OR_RETURN(rules.emplace_back(),
-                     decode<api::Rule>(snapshot, keys::rule(name), validate_rule));
+    Result<api::Rule> rule = decode<api::Rule>(snapshot, keys::rule(name), validate_rule);
+    if (rule.ok()) {
+      list.rules.push_back(*std::move(rule));
+    } else {
+      list.damaged[name] = error(Code::kDataLoss,
+                                 "{}; no VM moves until that rule is deleted, so run `caravan rule "
+                                 "delete {}`, and create it again",
+                                 message_of(rule.status()), name);
+    }
   }
-  return rules;
+  return list;
+}
+
+Result<RuleList> describe_rules(const Client& client) {
+  ASSIGN_OR_RETURN(RuleList list, list_rules(client.store()));
+  ASSIGN_OR_RETURN(const RuleMap map,
+                   map_rules(client.store(), list.rules, [&] { return client.registry().vms(); }));
+  for (api::Rule& rule : list.rules) rule = map.describe(rule);
+  return list;
+}
+
+Result<std::vector<api::Rule>> read_rules(Store& store) {
+  ASSIGN_OR_RETURN(RuleList list, list_rules(store));
+  if (!list.damaged.empty()) return list.damaged.begin()->second;
+  return std::move(list.rules);
 }
 
 Result<RuleMap> read_rule_map(const Client& client) {
-  return map_rules(client.store(), [&] { return client.registry().vms(); });
+  ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
+  return map_rules(client.store(), rules, [&] { return client.registry().vms(); });
 }
 
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host) {
-  return map_rules(client.store(), [&] { return vms_on_or_bound_for(client.registry(), host); });
+  ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
+  return map_rules(client.store(), rules,
+                   [&] { return vms_on_or_bound_for(client.registry(), host); });
 }
 
 Result<bool> Clearance::stands() const {

@@ -62,13 +62,13 @@ Result<Response> MemberClient::call(grpc::Status (Member::Stub::*method)(grpc::C
 }
 
 Result<Hash> MemberClient::hash(const HashRequest& request) {
-  // A frozen member must not be waited for as long as a large database.
-  RETURN_IF_ERROR(call(&Member::Stub::Describe, Nothing(), kDescribe).status());
   return call(&Member::Stub::GetHash, request, kHashing);
 }
 
+Result<View> MemberClient::view() { return call(&Member::Stub::Describe, Nothing(), kDescribe); }
+
 View MemberClient::describe() {
-  const Result<View> answer = call(&Member::Stub::Describe, Nothing(), kDescribe);
+  const Result<View> answer = view();
   View view = answer.value_or(View());
   view.set_url(url_);
   if (absl::IsUnimplemented(answer.status())) {

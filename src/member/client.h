@@ -23,7 +23,8 @@ class MemberClient {
  public:
   MemberClient(std::string url, const Security& security);
 
-  View describe();  // UNREACHABLE, with the cause, if it does not.
+  Result<View> view();
+  View describe();  // The same, or UNREACHABLE with the cause.
   Status snapshot(const Sink& sink);
   Status add_seat(const Seat& seat);
   Status remove_seat(const Seat& seat);

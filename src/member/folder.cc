@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 // The etcd of a member that has just been killed takes a moment to die.
 constexpr Duration kLockPatience = 3s;
 constexpr const char* kPlace = "member/place";
+constexpr const char* kWitness = "witness";
 
 bool is_there(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0 || errno != ENOENT; }
 
@@ -185,6 +186,7 @@ Result<Disk> Folder::pledge(Disk disk, const std::string& token, const Peers& pe
 
 Status Folder::unpack(const Disk& disk, const Peers& peers) const {
   RETURN_IF_ERROR(erase(path_ / "member"));  // What a first start left, which was cut short.
+  RETURN_IF_ERROR(erase(path_ / kWitness));
   if (disk.snapshot().empty()) return ok();
   const fs::path scratch = run() / kScratchName;
   ASSIGN_OR_RETURN(
@@ -211,6 +213,23 @@ uint64_t Folder::birth() const {
   return log.stx_btime.tv_sec * uint64_t{1'000'000'000} + log.stx_btime.tv_nsec;
 }
 
+std::string Folder::database_id() const {
+  struct statx file {};
+  if (::statx(AT_FDCWD, database().c_str(), 0, STATX_INO | STATX_BTIME, &file) != 0) return "";
+  return fmt::format("{} {}.{}", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+}
+
+bool Folder::has_copy() const {
+  return is_there(path_ / kWitness) &&
+         read_file(path_ / kWitness, kKiB).value_or("") != database_id();
+}
+
+Status Folder::note_witness(const std::string& database_id) const {
+  const Result<std::string> noted = read_file(path_ / kWitness, kKiB);
+  if (noted.ok() && *noted == database_id) return ok();
+  return replace_file(path_ / kWitness, database_id, 0600);
+}
+
 bool Folder::take_voucher() const { return ::unlink((path_.string() + ".vouched").c_str()) == 0; }
 
 Status Folder::move_data_to(const fs::path& aside) const {
@@ -221,6 +240,7 @@ Status Folder::move_data_to(const fs::path& aside) const {
 }
 
 Status Folder::set_outdated_aside() const {
+  RETURN_IF_ERROR(note_witness(""));
   if (!is_there(path_ / "member")) return settle();
   RETURN_IF_ERROR(erase(path_ / "outdated"));
   RETURN_IF_ERROR(make_private_folder(path_ / "outdated"));

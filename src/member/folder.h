@@ -7,6 +7,7 @@
 //   run/etcd:0      etcd's socket, in a folder that only the member's user can enter
 //   restored.db     a snapshot, from `restore` until the cluster has formed
 //   pledge          a `Disk`, until the cluster has formed
+//   witness         the `database_id` of the last database that was no mere copy
 //   noted*          see notes.h; a restore leaves these
 //   outdated/       what it had when it last replaced itself
 //   old.XXXXXX/     what it had before a restore
@@ -59,6 +60,12 @@ class Folder {
   Status settle() const;  // Once the cluster has formed.
   // When its log was made or copied here, in nanoseconds. It is 0 if the file system does not say.
   uint64_t birth() const;
+  // It changes when etcd replaces its database, as with one that a leader has sent. It is empty if
+  // there is none.
+  std::string database_id() const;
+  // See agreement.h. The database with which a cluster has formed is no copy.
+  bool has_copy() const;
+  Status note_witness(const std::string& database_id) const;
   // Whether an operator has vouched for the disk. It says so only once.
   bool take_voucher() const;
 

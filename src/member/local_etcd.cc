@@ -83,7 +83,12 @@ Result<Place> LocalEtcd::place() {
 
 Result<Hash> LocalEtcd::hash(const HashRequest& request) {
   RETURN_IF_ERROR(catch_up());
-  return call<Hash>("Maintenance/HashKV", request, kHashing);
+  Result<Hash> hash = call<Hash>("Maintenance/HashKV", request, kHashing);
+  if (!absl::IsOutOfRange(hash.status())) return hash;
+  // An idle or a full etcd stays at the revision of its last compaction, and hashes that only when
+  // it is asked for its latest.
+  const Result<Hash> latest = call<Hash>("Maintenance/HashKV", HashRequest(), kHashing);
+  return latest.ok() && latest->header().revision() == request.revision() ? latest : hash;
 }
 
 Status LocalEtcd::snapshot(const Sink& sink) {

@@ -79,8 +79,9 @@ class Process {
   Notes notes_;
   RegistryServer* server_ = nullptr;
   bool leads_ = false;  // No majority worked as its etcd started.
-  std::atomic<Agreement> agreement_ = Agreement::kUnchallenged;
+  std::atomic<Agreement> agreement_ = Agreement::kUnknown;
   Instant compared_at_;
+  Duration copys_pause_{};  // It grows, since a member may stay away for days.
 
   Mutex mutex_;
   View::State state_ GUARDED_BY(mutex_) = View::STARTING;
@@ -115,7 +116,10 @@ Status Process::serve() {
   for (Instant deadline = kNever;;) {
     ASSIGN_OR_RETURN(const Verdict verdict, guard(disk, deadline));
     ASSIGN_OR_RETURN(const FirstStart first, prepare(verdict, disk));
-    agreement_ = Agreement::kUnchallenged;
+    agreement_ = Agreement::kUnknown;
+    // The folder of an earlier release has no such note.
+    if (disk.holds() == Disk::LOG && verdict.step != Step::kRejoin && !folder_.has_copy())
+      folder_.note_witness(folder_.database_id()).IgnoreError();
     leads_ = verdict.step == Step::kLead;
     enter(View::STARTING, "its etcd has yet to catch up");
     ::unlink(folder_.socket().c_str());
@@ -206,6 +210,7 @@ Result<std::string> Process::take_new_seat(const std::string& through, const Dis
         cluster.name(), cluster.listed(), peers.all().size());
   }
   ASSIGN_OR_RETURN(const Seat* old, seat_of(peers, cluster));
+  RETURN_IF_ERROR(check_others_agree(peers.self.name, cluster, options_.security));
   if (old != nullptr) {
     if (disk.holds() != Disk::NOTHING &&
         std::ranges::count(old->peer_urls(), peers.self.url()) == 0)
@@ -269,7 +274,8 @@ void Process::tend(Notifier& over) {
     if (!over.wait(kUpkeepPause)) return;
     Status outcome = upkeep.step();
     outcome.Update(notes_.tend());
-    if (agreement_ == Agreement::kDisputed || Clock::now() > compared_at_ + kComparisonPause)
+    const Duration pause = folder_.has_copy() ? copys_pause_ : kComparisonPause;
+    if (agreement_ == Agreement::kDisputed || Clock::now() > compared_at_ + pause)
       outcome.Update(compare());
     if (!outcome.ok() && std::exchange(last, outcome) != outcome)
       spdlog::warn("upkeep: {}", message_of(outcome));
@@ -305,8 +311,16 @@ Status Process::compare() {
   own.set_name(options_.peers.self.name);
   own.set_listed(options_.peers.all().size());
   RETURN_IF_ERROR(etcd_.describe(own));
-  ASSIGN_OR_RETURN(agreement_, compare_data(etcd_, own, options_.security));
+  const std::string database = folder_.database_id();
+  own.set_copied(folder_.has_copy());
+  ASSIGN_OR_RETURN(const Comparison found, compare_data(etcd_, own, options_.security));
+  agreement_ = found.verdict(agreement_);
   compared_at_ = Clock::now();
+  const bool is_witness =
+      (found.is_unanimous() || !own.copied()) && folder_.note_witness(database).ok();
+  copys_pause_ = is_witness ? 0s : std::min(2 * copys_pause_ + kUpkeepPause, kComparisonPause);
+  if (agreement_ == Agreement::kUnknown)
+    return error(Code::kUnavailable, "no other member has compared its data with this one's");
   if (agreement_ != Agreement::kOutvoted) return ok();
   if (child_) child_->kill();
   return error(Code::kDataLoss, "its data is not that of the other members");
@@ -331,6 +345,8 @@ View Process::describe() {
   view.set_url(options_.registry_url());
   view.set_quota_bytes(options_.quota_bytes);
   view.set_listed(options_.peers.all().size());
+  view.set_disputed(agreement_ == Agreement::kDisputed);
+  view.set_copied(folder_.has_copy());
   {
     const MutexLock lock(mutex_);
     view.set_state(state_);
@@ -351,7 +367,7 @@ View Process::describe() {
 
 Status Process::check_ready() {
   const MutexLock lock(mutex_);
-  if (state_ == View::WORKING && agreement_ == Agreement::kUnchallenged) return ok();
+  if (state_ == View::WORKING && agreement_ == Agreement::kConfirmed) return ok();
   return error(
       Code::kUnavailable, "the member {} is not ready: {}", options_.peers.self.name,
       state_ == View::WORKING ? "another member's data differs, and a third must decide" : detail_);

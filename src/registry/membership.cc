@@ -111,6 +111,10 @@ Result<Answer> Membership::send(Request request, std::optional<int64_t> seen) {
   if (request.has_open_migration() ||
       (request.has_sync() && (syncs_to_pass_ == 0 || --syncs_to_pass_ == 0)))
     request.mutable_neighbours()->set_roster(roster_);
+  if (request.has_register_host()) {
+    request.mutable_register_host()->set_era_unix_ms(
+        std::max(memo_.stamp().began_unix_ms(), memo_.registration().era_unix_ms()));
+  }
   // Its successor may have been given the same number.
   if (replaced_) request.clear_incarnation();
   lock.unlock();

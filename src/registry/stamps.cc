@@ -129,7 +129,7 @@ Status meet(Store& store, const std::string& host, const records::Memo& memo, co
 }
 
 // Whether the agent that registered as `record` still has its name. It loses it to a later
-// incarnation, and to any that was given out in this generation, whatever its number.
+// registration, and to any that was given out in this generation, whatever its number.
 Result<bool> reinstate(Store& store, const records::Host& record, const Snapshot& now) {
   const std::string& host = record.name();
   RETURN_IF_ERROR(validate(record, keys::host_record(host)));
@@ -149,7 +149,9 @@ Result<bool> reinstate(Store& store, const records::Host& record, const Snapshot
   const auto known = decode<records::Host>(now, keys::host_record(host));
   const bool is_own = known.ok() && known->api_address() == record.api_address() &&
                       known->token() == record.token();
-  if (recorded < record.incarnation()) {
+  const int64_t era = known.ok() ? known->era_unix_ms() : 0;
+  const bool counted_apart = era != 0 && record.era_unix_ms() != 0 && era != record.era_unix_ms();
+  if (counted_apart ? era < record.era_unix_ms() : recorded < record.incarnation()) {
     write.writes = {{latest.begin, number},
                     {brought, number},
                     {keys::host_record(host), record.SerializeAsString()}};

@@ -235,6 +235,18 @@ TEST_F(Stamps, AHookMayRunWhereAHostSaysSoOrHasLostItsMemo) {
   EXPECT_FALSE(save().has(keys::forgotten_hook("c")));
 }
 
+TEST_F(Stamps, AnAgentThatStartedOnAnEmptyRegistryOutlivesARestore) {
+  HostRegistry& earlier = start("a");
+  const Snapshot saved = save();
+  restore({});
+  HostRegistry& latest = start("a");
+  must(latest.sync());
+  restore(saved);
+  must(latest.sync());
+  EXPECT_EQ(earlier.sync().status().code(), Code::kAborted);
+  must(latest.sync());
+}
+
 // Defects of journal/open.md. Each test fails only at the check that shows its defect.
 using KnownDefect = Stamps;
 
@@ -259,16 +271,6 @@ TEST_F(KnownDefect, ASilentHostThatJoinedAfterTheSnapshotIsAwaited) {
   const std::vector<std::string> awaited = recovery().awaited;
   ASSERT_THAT(awaited, ::testing::IsSupersetOf({"a", "b", "c"}));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(awaited, ::testing::Contains("d")), "awaited");
-}
-
-TEST_F(KnownDefect, AnAgentThatStartedOnAnEmptyRegistryOutlivesARestore) {
-  start("a");
-  const Snapshot saved = save();
-  restore({});
-  HostRegistry& latest = start("a");
-  must(latest.sync());
-  restore(saved);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(latest.sync().status().code(), Code::kAborted), "kAborted");
 }
 
 }  // namespace

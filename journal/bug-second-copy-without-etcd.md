@@ -17,6 +17,6 @@ A host that runs a revived VM calls its own peers too, since the VM may have com
 
 **What it cost.** A host without the registry makes up to 64 connections every 3 s, and one that runs a revived VM up to 32. A host that has been offered a VM can have it stopped, though not ended, on a host that lacks the registry.
 
-**What is left.** Two hosts do not compare if neither remembers the other, and no host that they can reach links them. If etcd has forgotten a revival and only the earlier copy's host reaches it, the later copy is the one that stops.
+**What is left.** Two hosts do not compare if neither remembers the other, and no host that they can reach links them.
 
 **The tests.** `test_rivals.py`.

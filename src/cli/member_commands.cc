@@ -89,10 +89,9 @@ Result<Report> status(const Program& program, const Client& client) {
   for (const View& view : views) {
     awaited = std::max(awaited, view.awaited_hosts());
     Json& entry = json["members"].emplace_back(as_json(view));
-    entry.erase("seats");
-    entry.erase("cluster_id");
-    entry.erase("listed");
-    entry.erase("awaited_hosts");
+    for (const char* inner :
+         {"seats", "cluster_id", "listed", "awaited_hosts", "disputed", "copied"})
+      entry.erase(inner);
     if (view.leader()) json["leader"] = view.name();
     const auto size = [](uint64_t bytes) { return bytes == 0 ? "-" : format_bytes(bytes); };
     rows.push_back({view.name().empty() ? "-" : view.name(), view.url(),

@@ -128,6 +128,8 @@ class Rules {
         return check_named(request.check_names_free());
       case Request::kLocate:
         return check_named(request.locate());
+      case Request::kPrevailing:
+        return check_named(request.prevailing());
       case Request::kReviveVm:
         return check_revival(request.revive_vm());
 

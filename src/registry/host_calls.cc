@@ -7,6 +7,7 @@
 #include "registry/call_codec.h"
 #include "registry/events.h"
 #include "registry/guarded_store.h"
+#include "registry/inventory.h"
 #include "registry/keys.h"
 #include "registry/stamps.h"
 #include "registry/sync.h"
@@ -93,6 +94,8 @@ class Call {
         return give(registry_.vms_on(host));
       case Request::kLocate:
         return give(registry_.locate(vector_of(request.locate().vms())));
+      case Request::kPrevailing:
+        return give(prevailing(store_, vector_of(request.prevailing().vms())));
       case Request::kTombstones:
         return give(registry_.tombstoned_on(host));
       case Request::kReviveVm: {

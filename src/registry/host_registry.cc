@@ -204,6 +204,11 @@ Result<std::vector<records::Vm>> HostRegistry::locate(Vms vms) {
   return vms_in(call([&](Request& r) { set_vms(r.mutable_locate(), vms); }));
 }
 
+Result<std::vector<std::string>> HostRegistry::prevailing(Vms peers_copies) {
+  if (peers_copies.empty()) return std::vector<std::string>();
+  return names_in(call([&](Request& r) { set_vms(r.mutable_prevailing(), peers_copies); }));
+}
+
 Result<std::vector<records::Vm>> HostRegistry::tombstones() {
   return vms_in(call(&Request::mutable_tombstones));
 }

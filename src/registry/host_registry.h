@@ -70,6 +70,7 @@ class HostRegistry {
   Result<bool> tombstone_unless_moved(Vms vms);  // All or none, of up to kMaxGroup.
   Result<std::vector<records::Vm>> own_vms();
   Result<std::vector<records::Vm>> locate(Vms vms);
+  Result<std::vector<std::string>> prevailing(Vms peers_copies);  // See inventory.h.
   Result<std::vector<records::Vm>> tombstones();
   // PERMISSION_DENIED without an operator's permit.
   Status revive_vm(const records::Vm& vm, Epoch seen, const std::string& round);

@@ -44,6 +44,12 @@ std::vector<Write> writes_for(const std::string& host, const std::string& name,
   return {{keys::finding(name, host), value}, {keys::finding_on(host, name), value}};
 }
 
+bool is_passed_over(const Snapshot& marks, const records::Vm& copy, const Hearing& host,
+                    bool exists) {
+  return is_displaced(marks, copy) ||
+         (!host.spoken && is_overruled(marks, copy, host.generation, exists));
+}
+
 // One whole inventory.
 class Trial {
  public:
@@ -127,15 +133,13 @@ class Trial {
     const records::Vm& vm = copy.vm();
     const std::string migration = migration_of(copy.migration());
     const bool exists = others_.contains(vm.name()) && others_.at(vm.name()).uid() == vm.uid();
-    Evidence evidence{
-        .tombstone = tombstone_in(own_, vm),
-        .passed_over = is_displaced(marks_, vm) ||
-                       (!hearing_.spoken && is_overruled(marks_, vm, hearing_.generation, exists)),
-        .bequeathed = is_bequeathed(marks_, vm),
-        .spoken = hearing_.spoken,
-        .recovering = hearing_.recovering,
-        .forgotten =
-            !hearing_.spoken && !migration.empty() && !own_.has(keys::open(host_, migration))};
+    Evidence evidence{.tombstone = tombstone_in(own_, vm),
+                      .passed_over = is_passed_over(marks_, vm, hearing_, exists),
+                      .bequeathed = is_bequeathed(marks_, vm),
+                      .spoken = hearing_.spoken,
+                      .recovering = hearing_.recovering,
+                      .forgotten = !hearing_.spoken && !migration.empty() &&
+                                   !own_.has(keys::open(host_, migration))};
     if (is_recorded(copy)) {
       evidence.record = recorded_.at(vm.name());
       const Finding asked = earlier(vm.name());
@@ -357,6 +361,35 @@ Status judge_inventory(SyncCall& call) {
   }
   if (call.answer.inventory_digest() == 0) call.answer.set_wants_inventory(true);
   return ok();
+}
+
+Result<std::vector<std::string>> prevailing(Store& store, std::span<const records::Vm> copies) {
+  std::vector<std::string> names;
+  for (const auto some : batches_of(copies, kMaxGroup / 4)) {
+    const std::string& host = copies.front().host();
+    RETURN_IF_ERROR(check_name("host", host));
+    RETURN_IF_ERROR(check_group(host, some));
+    ASSIGN_OR_RETURN(const auto heard, store.transact({.reads = Hearing::reads(host)}));
+    ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(store, own_keys(some)));
+    ASSIGN_OR_RETURN(const auto marks, store.read_at(ownership.revision(), marks_against(some)));
+    const Hearing hearing = Hearing::in(heard, host);
+    // One that the registry has forgotten is awaited as soon as it rejoins.
+    const bool to_rejoin = !hearing.given_up && !heard.has(met_key(host, hearing.generation));
+    for (const records::Vm& vm : some) {
+      const records::Vm* const record = ownership.find(vm);
+      if (record == nullptr) continue;
+      Copy copy;
+      *copy.mutable_vm() = vm;
+      copy.set_state(Copy::RESIDENT);
+      const Evidence evidence{.record = *record,
+                              .owner = Evidence::Owner::kRuns,
+                              .passed_over = is_passed_over(marks, vm, hearing, /*exists=*/true),
+                              .spoken = hearing.spoken,
+                              .recovering = hearing.recovering || to_rejoin};
+      if (judge(copy, evidence).action == Ruling::kRecord) names.push_back(vm.name());
+    }
+  }
+  return names;
 }
 
 Result<Findings> read_findings(Store& store, std::span<const records::Vm> named) {

@@ -23,6 +23,10 @@ namespace caravan {
 // it back by asking for the inventory.
 Status judge_inventory(SyncCall& call);
 
+// For running copies on one host, which cannot report them: the names of those that would take the
+// record from a host that runs the VM too, as after a restore.
+Result<std::vector<std::string>> prevailing(Store& store, std::span<const records::Vm> copies);
+
 // By name, and then by host.
 using Findings = std::map<std::string, std::map<std::string, records::Finding>>;
 // Those of deleted hosts are left out.

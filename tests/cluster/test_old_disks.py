@@ -1,5 +1,6 @@
 """What is old or damaged, on the members' disks or on a host's, is not believed."""
 
+import json
 import os
 import shutil
 import signal
@@ -148,17 +149,21 @@ def test_a_member_that_nobody_calls_has_its_noted_hosts_awaited(cluster):
     wait_until(lambda: etcd_of(cluster.etcd, *awaited), "the host to be awaited")
 
 
+def flip_a_bit(etcd, victim, stopped):
+    etcd.cli("rule", "create", "dongle", "--stay", "licence=usb", "--etcd", victim.url)
+    database = victim.data / "member/snap/db"
+    wait_until(lambda: b"/rules/dongle" in database.read_bytes(), "the rule to be in its database")
+    for member in stopped:
+        member.kill()
+    database.write_bytes(database.read_bytes().replace(b"/rules/dongle", b"/ruler/dongle"))
+
+
 @pytest.mark.parametrize("power_cut", [False, True], ids=["alone", "after-a-power-cut"])
 def test_a_member_with_a_flipped_bit_answers_nothing_and_replaces_itself(make_cluster, power_cut):
     etcd = make_cluster(make_etcd=WatchedMembers).etcd
     victim = etcd.members["two"]  # Of equal logs, its own goes first.
-    etcd.cli("rule", "create", "dongle", "--stay", "licence=usb", "--etcd", victim.url)
-    database = victim.data / "member/snap/db"
-    wait_until(lambda: b"/rules/dongle" in database.read_bytes(), "the rule to be in its database")
     stopped = list(etcd) if power_cut else [victim]
-    for member in stopped:
-        member.kill()
-    database.write_bytes(database.read_bytes().replace(b"/rules/dongle", b"/ruler/dongle"))
+    flip_a_bit(etcd, victim, stopped)
     for member in stopped:
         member.start()
 
@@ -168,6 +173,36 @@ def test_a_member_with_a_flipped_bit_answers_nothing_and_replaces_itself(make_cl
 
     assert b"dongle" in wait_until(answer, "its answer").stdout
     etcd.wait_until_healthy()
+
+
+def test_an_empty_member_decides_nothing_between_two_that_differ(make_cluster, tmp_path):
+    etcd = make_cluster(make_etcd=WatchedMembers).etcd
+    one, two, three = etcd
+    flip_a_bit(etcd, two, list(etcd))
+    swap_disk(three)
+    for member in etcd:
+        member.start()
+    etcd.wait_until_it_waits(three, "the other members' data differs")
+    assert not three.children()
+    assert "a third must decide" in etcd.view_of(two)["detail"]
+    one.kill()
+    etcd.cli("etcd", "snapshot", tmp_path / "sound", "--data-dir", one.data)
+    etcd.restore(tmp_path / "sound")
+    assert [rule["name"] for rule in etcd.cli("rule", "list")] == ["dongle"]
+
+
+def test_members_whose_whole_history_is_compacted_still_compare_their_data(make_cluster):
+    etcd = make_cluster(make_etcd=WatchedMembers).etcd
+    two = etcd.members["two"]
+    put(two, "/sound", "x")
+    status = json.loads(etcd_of(two, "get", "/sound", "--write-out=json"))
+    assert etcd_of(two, "compact", "--physical", status["header"]["revision"])
+    for member in etcd:
+        member.kill()
+    database = two.data / "member/snap/db"
+    database.write_bytes(database.read_bytes().replace(b"/sound", b"/round"))
+    etcd.start()
+    assert [value_at(member, "/sound") for member in etcd] == ["x"] * 3
 
 
 def test_a_damaged_database_replaces_no_snapshot(cluster):

@@ -28,6 +28,13 @@ std::string proof_of(const records::Vm& vm, const std::string& host) {
   return {digest.begin(), digest.end()};
 }
 
+Claim claim_to(const records::Vm& own) {
+  Claim claim;
+  claim.set_proof(proof_of(own, own.host()));
+  claim.set_epoch(own.epoch());
+  return claim;
+}
+
 // The VMs that two hosts both run, and what the registry says of them.
 struct Dispute {
   Dispute(const std::vector<records::Vm>& own, const std::string& peer,
@@ -39,6 +46,9 @@ struct Dispute {
       if (claim == by_proof.end()) continue;
       vms.push_back(vm);
       claims[vm.name()] = claim->second;
+      records::Vm& rival = rivals.emplace_back(vm);
+      rival.set_host(peer);
+      rival.set_epoch(claim->second.epoch());
     }
     records = registry.locate(vms);
   }
@@ -48,7 +58,8 @@ struct Dispute {
   }
 
   std::vector<records::Vm> vms;         // This host's copies.
-  std::map<std::string, Claim> claims;  // The peer's, by name.
+  std::vector<records::Vm> rivals;      // The peer's.
+  std::map<std::string, Claim> claims;  // To those, by name.
   Result<std::vector<records::Vm>> records;
 };
 
@@ -100,7 +111,7 @@ Status Rivals::ask(const records::Peer& peer, const std::vector<records::Vm>& ow
   ASSIGN_OR_RETURN(const auto stream, greet({peer.host(), address}, hello, tls_, kPatience));
   wire::Comparison ours;
   *ours.add_peers() = self_;
-  for (const records::Vm& vm : own) ours.add_claims()->set_proof(proof_of(vm, self_.host()));
+  for (const records::Vm& vm : own) *ours.add_claims() = claim_to(vm);
   RETURN_IF_ERROR(say(*stream, ours));
   ASSIGN_OR_RETURN(const wire::Comparison theirs, hear(*stream));
   note_peers(theirs);
@@ -129,11 +140,16 @@ Status Rivals::answer(Caller& caller) {
   if (!dispute.vms.empty()) note_peers(theirs);
   wire::Comparison ours;
   *ours.mutable_peers() = registry_.membership().memo().peers();
-  for (const records::Vm& vm : dispute.vms) {
-    Claim& claim = *ours.add_claims();
-    claim.set_proof(proof_of(vm, self_.host()));
-    claim.set_epoch(vm.epoch());
-    claim.set_recorded(dispute.is_recorded(vm));
+  // The record may be a snapshot's, or rest on this host's having spoken first.
+  const Result<std::vector<std::string>> lost =
+      dispute.records.ok() ? registry_.prevailing(dispute.rivals) : dispute.records.status();
+  for (const records::Vm& copy : dispute.vms) {
+    const bool yields = lost.ok() && std::ranges::count(*lost, copy.name()) > 0;
+    Claim& claim = *ours.add_claims() = claim_to(copy);
+    claim.set_recorded(lost.ok() && !yields && dispute.is_recorded(copy));
+    const Locked locked(lock_);
+    if (const std::shared_ptr<Vm> vm = find_copy(hypervisor_, copy); yields && vm)
+      stop_copy(*vm, fmt::format("{} runs it too, and got it later", caller.hello.source()));
   }
   return say(*caller.stream, ours);
 }

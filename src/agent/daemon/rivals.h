@@ -20,7 +20,8 @@ namespace caravan {
 // A revived VM may move to a host that the other has never heard of. So a host that runs one calls
 // its own peers, which then know of it.
 //
-// No peer can stop a copy that the registry confirms. Thread-safe.
+// A peer can stop a recorded copy only if the registry says that the peer's own report would, as
+// after a restore. Thread-safe.
 class Rivals {
  public:
   // All must last as long as the process.

@@ -17,7 +17,6 @@ INTERPRETERS = {".py": [sys.executable, "-B"], ".sh": ["bash"]}
 # These race the programs or time them, and so may miss their defects.
 TIMED = {
     "agent-sleeps-on-after-dns-returns",
-    "damaged-leader-outvotes-the-sound-member",
     "deep-queue-breaks-a-lent-vms-requests",
     "drain-calls-a-vm-lost-that-another-has-just-moved",
     "many-migrations-at-once-lose-their-links",

@@ -118,7 +118,9 @@ Result<member::Saved> save_from_cluster(const Program& program, const std::files
       Code::kUnavailable,
       "no member of etcd works; see `caravan etcd status`, or give a stopped member's --data-dir");
   for (const View& view : views) {
-    if (view.state() != View::WORKING || !absl::IsUnavailable(saved.status())) continue;
+    const bool members_fault =
+        absl::IsUnavailable(saved.status()) || absl::IsDataLoss(saved.status());
+    if (view.state() != View::WORKING || !members_fault) continue;
     saved = member::save_snapshot(file, [&](const member::Sink& sink) {
       return member::MemberClient(view.url(), client.security()).snapshot(sink);
     });
@@ -130,7 +132,12 @@ Result<member::Saved> save_from_folder(const MemberFlags& flags) {
   ASSIGN_OR_RETURN(const auto salvaged, member::salvage(flags.options.data_dir, flags.file));
   if (!salvaged.has_log)
     warn(
-        "etcd cannot start on this folder, so the snapshot lacks the writes that only its log has");
+        "etcd cannot read this folder's whole log, so the snapshot lacks the writes that only its "
+        "log has");
+  if (!salvaged.earlier.empty()) {
+    warn(fmt::format("the earlier snapshot may have more, and is kept as {}",
+                     salvaged.earlier.string()));
+  }
   return salvaged.saved;
 }
 

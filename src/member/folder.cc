@@ -1,6 +1,7 @@
 #include "member/folder.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -45,7 +46,13 @@ Status erase_run(const fs::path& run) {
   }
   if (absent == std::errc::not_a_directory)
     return invalid("{} is not a member's; --data-dir needs a folder of its own", run.string());
-  return erase(run);
+  Status erased = erase(run);
+  if (erased.ok()) return erased;
+  // Only root can remove what an interrupted command of root's has left.
+  const std::string aside = fmt::format("{}.{:x}", run.string(), fresh_seed());
+  if (::rename(run.c_str(), aside.c_str()) != 0) return erased;
+  spdlog::warn("{}; it is now {}, which root can delete", message_of(erased), aside);
+  return ok();
 }
 
 bool has_files(const fs::path& folder) {

@@ -9,6 +9,7 @@
 #include "member/folder.h"
 #include "member/local_etcd.h"
 #include "member/options.h"
+#include "member/pages.h"
 #include "member/wal.h"
 #include "registry/etcd_socket.h"
 
@@ -22,11 +23,30 @@ Status damaged(const Folder& folder) {
                folder.database().string());
 }
 
+Result<Salvaged> save(const Folder& folder, const fs::path& file, const Source& source,
+                      bool has_log) {
+  Salvaged salvaged{.has_log = has_log};
+  const auto trial = [&](const fs::path& snapshot) -> Result<bool> {
+    ASSIGN_OR_RETURN(const bool usable, can_unpack(snapshot, folder));
+    if (!usable || has_log) return usable;
+    if (const Result<std::string> earlier = check_snapshot(file); earlier.ok()) {
+      std::error_code failure;
+      salvaged.earlier = fmt::format("{}.{:.12}", file.string(), *earlier);
+      fs::copy_file(file, salvaged.earlier, fs::copy_options::overwrite_existing, failure);
+      if (failure)
+        return error(Code::kInternal, "cannot keep {}: {}", file.string(), failure.message());
+    }
+    return true;
+  };
+  ASSIGN_OR_RETURN(salvaged.saved, save_snapshot(file, source, trial));
+  return salvaged;
+}
+
 // Empty if etcd cannot start on it.
-Result<std::optional<Saved>> replay(const Folder& copy, const fs::path& file) {
+Result<std::optional<Salvaged>> replay(const Folder& copy, const fs::path& file) {
   ASSIGN_OR_RETURN(const Disk disk, copy.inspect());
   if (disk.holds() != Disk::LOG) return std::nullopt;
-  RETURN_IF_ERROR(commit_whole_wal(copy.wal()));
+  ASSIGN_OR_RETURN(const bool has_log, commit_whole_wal(copy.wal()));
   ASSIGN_OR_RETURN(const std::string key, copy.make_key());
   Options alone{.quota_bytes = Options::kMostQuotaBytes};
   ASSIGN_OR_RETURN(alone.peers, Peers::parse("copy=127.0.0.1:1", "copy", /*tls=*/false));
@@ -38,7 +58,8 @@ Result<std::optional<Saved>> replay(const Folder& copy, const fs::path& file) {
   for (const Instant end = Clock::now() + patience_with(copy.database()); !etcd.catch_up().ok();) {
     if (wait_for(child.ended(), POLLIN, 20ms) || Clock::now() > end) return std::nullopt;
   }
-  return save_snapshot(file, [&](const Sink& sink) { return etcd.snapshot(sink); });
+  return save(
+      copy, file, [&](const Sink& sink) { return etcd.snapshot(sink); }, has_log);
 }
 
 }  // namespace
@@ -56,12 +77,11 @@ Result<Salvaged> salvage(const fs::path& data_dir, const fs::path& file) {
     return error(Code::kInternal, "cannot copy the member's data to {}: {}", copy.path().string(),
                  failure.message());
   }
-  ASSIGN_OR_RETURN(const std::optional<Saved> whole, replay(copy, file));
-  if (whole) return Salvaged{*whole};
+  ASSIGN_OR_RETURN(const std::optional<Salvaged> whole, replay(copy, file));
+  if (whole) return *whole;
   ASSIGN_OR_RETURN(const bool sound, is_sound(folder));
-  if (!sound) return damaged(folder);
-  ASSIGN_OR_RETURN(const Saved part, save_snapshot(file, snapshot_of_database(folder.database())));
-  return Salvaged{part, /*has_log=*/false};
+  if (!sound || !has_sound_pages(folder.database())) return damaged(folder);
+  return save(copy, file, snapshot_of_database(folder.database()), /*has_log=*/false);
 }
 
 }  // namespace caravan::member

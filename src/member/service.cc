@@ -1,5 +1,8 @@
 #include "member/service.h"
 
+#include <future>
+
+#include "member/agreement.h"
 #include "proto/member.grpc.pb.h"
 #include "registry/generation.h"
 #include "security/grpc_security.h"
@@ -32,6 +35,10 @@ class Service final : public Member::Service {
   grpc::Status Snapshot(Context*, const Nothing*, grpc::ServerWriter<Chunk>* stream) override {
     return serve({Role::kOperator}, [&] {
       RETURN_IF_ERROR(server_.admit_after_roll_call().status());
+      auto checked = std::async(std::launch::async, [&] { return check_data(); });
+      // The caller gives up a stream that stalls.
+      while (checked.wait_for(1s) != std::future_status::ready) stream->Write(Chunk());
+      RETURN_IF_ERROR(checked.get());
       return etcd_.snapshot([&](std::string_view bytes) {
         Chunk chunk;
         chunk.set_bytes(bytes.data(), bytes.size());
@@ -60,6 +67,15 @@ class Service final : public Member::Service {
   }
 
  private:
+  // Damage since the last comparison would otherwise outlast the member that has it.
+  Status check_data() {
+    const Result<Comparison> found = compare_data(etcd_, describe_(), server_.security());
+    if (found.ok() && found->verdict(Agreement::kConfirmed) == Agreement::kConfirmed) return ok();
+    if (found.ok())
+      return error(Code::kDataLoss, "the members' data differs, so no snapshot was made");
+    return error(Code::kUnavailable, "etcd: {}", message_of(found.status()));
+  }
+
   grpc::Status serve(const std::set<Role>& allowed, const std::function<Status()>& method) {
     const Result<Caller> caller = server_.admit_without_etcd();
     if (!caller.ok()) return to_grpc(caller.status());

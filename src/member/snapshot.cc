@@ -14,11 +14,19 @@
 #include "base/units.h"
 #include "member/database.h"
 #include "member/folder.h"
+#include "member/pages.h"
 
 namespace caravan::member {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kHeadBytes = 20;
+
+// Those of a bbolt database end with its magic number.
+bool is_head_of_snapshot(std::string_view head) {
+  return head.size() == kHeadBytes && head.ends_with("\xed\xda\x0c\xed");
+}
 
 class Sha256 {
  public:
@@ -49,22 +57,20 @@ Source contents_of(const fs::path& path) {
 
 // Passes the bytes on, and fails at their end unless they were a whole snapshot.
 Result<Saved> copy_checked(const std::string& what, const Source& source, const Sink& sink) {
-  constexpr size_t kMagicAt = 16;
-  constexpr std::string_view kMagic = "\xed\xda\x0c\xed";  // Of a bbolt database.
   Saved saved;
   Sha256 hash;
   std::string head;
   std::string tail;
   RETURN_IF_ERROR(source([&](std::string_view bytes) {
     saved.bytes += bytes.size();
-    head += bytes.substr(0, kMagicAt + kMagic.size() - head.size());
+    head += bytes.substr(0, kHeadBytes - head.size());
     tail += bytes;
     const size_t body = tail.size() - std::min<size_t>(tail.size(), SHA256_DIGEST_LENGTH);
     hash.add({tail.data(), body});
     tail.erase(0, body);
     return sink(bytes);
   }));
-  if (head.size() < kMagicAt || head.substr(kMagicAt) != kMagic)
+  if (!is_head_of_snapshot(head))
     return invalid("{} is not a snapshot; `caravan etcd snapshot` makes one", what);
   if (hash.finish() != tail) {
     return invalid("{} is damaged or cut short: its {} bytes do not end with their checksum", what,
@@ -74,9 +80,8 @@ Result<Saved> copy_checked(const std::string& what, const Source& source, const 
   return saved;
 }
 
-Result<Saved> save(const fs::path& file, const std::string& what, const Source& source) {
-  if (std::error_code absent; fs::exists(file, absent) && !fs::is_regular_file(file, absent))
-    return invalid("{} is not a plain file", file.string());
+Result<Saved> save(const fs::path& file, const std::string& what, const Source& source,
+                   const std::function<Status(const fs::path&)>& check) {
   const fs::path part = fmt::format("{}.{:x}.part", file.string(), fresh_seed());
   const Result<Fd> out = open_file(part, O_WRONLY | O_CREAT | O_EXCL);
   if (!out.ok()) return as_invalid(out.status());
@@ -90,6 +95,7 @@ Result<Saved> save(const fs::path& file, const std::string& what, const Source& 
     return ok();
   };
   ASSIGN_OR_RETURN(const Saved saved, copy_checked(what, source, write));
+  RETURN_IF_ERROR(check(part));
   RETURN_IF_ERROR(move_file(part, file));
   return saved;
 }
@@ -102,8 +108,26 @@ Result<std::string> check_snapshot(const fs::path& file) {
   return saved.sha256;
 }
 
-Result<Saved> save_snapshot(const fs::path& file, const Source& source) {
-  return save(file, "what the member has", source);
+Result<Saved> save_snapshot(const fs::path& file, const Source& source, const Trial& is_usable) {
+  std::error_code failure;
+  const fs::path target = fs::weakly_canonical("." / file, failure);
+  if (failure) return invalid("cannot write {}: {}", file.string(), failure.message());
+  if (fs::exists(target, failure)) {
+    if (!fs::is_regular_file(target, failure))
+      return invalid("{} is not a plain file", file.string());
+    ASSIGN_OR_RETURN(const std::string head, read_file(target, kHeadBytes));
+    if (!head.empty() && !is_head_of_snapshot(head))
+      return invalid("{} is there, and is not a snapshot; choose another name", file.string());
+  }
+  return save(target, "what the member has", source, [&](const fs::path& part) -> Status {
+    bool usable = has_sound_pages(part);
+    if (usable && is_usable) {
+      ASSIGN_OR_RETURN(usable, is_usable(part));
+    }
+    return usable ? ok()
+                  : error(Code::kDataLoss,
+                          "the member's database is damaged, so no snapshot was made");
+  });
 }
 
 Source snapshot_of_database(const fs::path& database) {
@@ -122,11 +146,13 @@ Result<Restored> restore_snapshot(const fs::path& file, const fs::path& data_dir
   ASSIGN_OR_RETURN(const Folder folder, Folder::open(data_dir));
   const fs::path copy = folder.run() / Folder::kScratchName;
   Restored restored;
-  ASSIGN_OR_RETURN(restored.snapshot, save(copy, file, contents_of(file)));
-  ASSIGN_OR_RETURN(const bool usable, can_unpack(copy, folder));
-  if (!usable)
+  const auto check = [&](const fs::path& part) -> Status {
+    ASSIGN_OR_RETURN(const bool usable, can_unpack(part, folder));
+    if (usable) return ok();
     return invalid("{} is damaged, so that etcd cannot unpack it; restore an earlier one",
                    file.string());
+  };
+  ASSIGN_OR_RETURN(restored.snapshot, save(copy, file, contents_of(file), check));
   ASSIGN_OR_RETURN(restored.old_data, folder.begin_with(copy));
   return restored;
 }

@@ -23,8 +23,11 @@ struct Saved {
 // Gives its SHA-256, or INVALID_ARGUMENT unless it is a whole snapshot.
 Result<std::string> check_snapshot(const std::filesystem::path& file);
 
-// Only a whole snapshot replaces `file`, and only its owner can read it.
-Result<Saved> save_snapshot(const std::filesystem::path& file, const Source& source);
+// It replaces nothing but an earlier snapshot, and only its owner can read it. DATA_LOSS, with
+// `file` as it was, if the new one is damaged or `is_usable` says no.
+using Trial = std::function<Result<bool>(const std::filesystem::path& snapshot)>;
+Result<Saved> save_snapshot(const std::filesystem::path& file, const Source& source,
+                            const Trial& is_usable = nullptr);
 
 // A member's database as it is on the disk, without the writes that are only in its log.
 Source snapshot_of_database(const std::filesystem::path& database);

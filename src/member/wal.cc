@@ -94,9 +94,9 @@ Result<Disk> read_wal(const fs::path& folder) {
   return disk;
 }
 
-Status commit_whole_wal(const fs::path& folder) {
+Result<bool> commit_whole_wal(const fs::path& folder) {
   ASSIGN_OR_RETURN(const Files latest_first, files_in(folder));
-  if (latest_first.empty()) return ok();
+  if (latest_first.empty()) return true;
   const fs::path& last = *latest_first.begin();
   ASSIGN_OR_RETURN(std::string contents, read_whole(last));
   uint32_t crc = 0;
@@ -108,6 +108,7 @@ Status commit_whole_wal(const fs::path& folder) {
     crc = record.crc();
     sound = contents.size() - rest.size();
   }
+  const bool whole = contents.find_first_not_of('\0', sound) == std::string::npos;
   contents.resize(sound);
   RETURN_IF_ERROR(replace_file(last, contents, 0600));
 
@@ -118,7 +119,8 @@ Status commit_whole_wal(const fs::path& folder) {
   record.set_type(WalRecord::STATE);
   record.set_data(state.SerializeAsString());
   record.set_crc(extend_crc(crc, record.data()));
-  return replace_file(last, contents + framed(record), 0600);
+  RETURN_IF_ERROR(replace_file(last, contents + framed(record), 0600));
+  return whole;
 }
 
 }  // namespace caravan::member

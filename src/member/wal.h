@@ -14,6 +14,7 @@ Result<Disk> read_wal(const std::filesystem::path& folder);
 
 // Marks every entry as committed, so that etcd applies them all. A write is confirmed before any
 // log says so. Do this only to a copy, which will never meet its cluster again.
-Status commit_whole_wal(const std::filesystem::path& folder);
+// False if it had to cut off an end that was torn or damaged.
+Result<bool> commit_whole_wal(const std::filesystem::path& folder);
 
 }  // namespace caravan::member

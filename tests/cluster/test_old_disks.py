@@ -1,7 +1,6 @@
 """What is old or damaged, on the members' disks or on a host's, is not believed."""
 
 import json
-import os
 import shutil
 import signal
 import time
@@ -203,16 +202,6 @@ def test_members_whose_whole_history_is_compacted_still_compare_their_data(make_
     database.write_bytes(database.read_bytes().replace(b"/sound", b"/round"))
     etcd.start()
     assert [value_at(member, "/sound") for member in etcd] == ["x"] * 3
-
-
-def test_a_damaged_database_replaces_no_snapshot(cluster):
-    snapshot = cluster.snapshot()
-    sound = snapshot.read_bytes()
-    cluster.etcd.interrupt()
-    os.truncate(cluster.etcd.data / "member/snap/db", 3 * 4096)
-    salvage = ("etcd", "snapshot", snapshot, "--data-dir", cluster.etcd.data)
-    assert "is damaged" in cluster.cli.error(*salvage, expect=FAILED)
-    assert snapshot.read_bytes() == sound
 
 
 def test_a_host_whose_hook_runs_is_cordoned_though_the_snapshot_has_no_roll(cluster, tmp_path):

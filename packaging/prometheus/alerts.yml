@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, so its VMs cannot move."
 
+      - alert: CaravanFleetUnseen
+        expr: caravan_fleet_etcd_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd, so it shows no hosts and no rolls."
+
       - alert: CaravanEtcdHasNoLeader
         expr: caravan_member_has_leader == 0
         for: 1m

@@ -10,29 +10,40 @@
 
 namespace caravan {
 
-// A value that is dear to compute, for callers who may ask as often as they like. It is computed
-// again only after a rest of `rest_factor` times what it took last, and of at least `least_rest`.
+// How long a value is kept: for `rest_factor` times what it took to compute, within these limits.
+struct Keeping {
+  Duration least_rest;
+  int rest_factor;
+  Duration greatest_age;  // From the start of its computation.
+};
+
+// A value that is dear to compute, for callers who may ask as often as they like. A `Result` that
+// is an error is not kept.
 //
-// Thread-safe. Callers that arrive during a computation wait for it.
+// Thread-safe. Callers that arrive during a computation wait for it, and get what it gives.
 template <typename T>
 class Cached {
  public:
-  Cached(Duration least_rest, int rest_factor, std::function<T()> compute)
-      : least_rest_(least_rest), rest_factor_(rest_factor), compute_(std::move(compute)) {}
+  Cached(Keeping keeping, std::function<T()> compute)
+      : keeping_(keeping), compute_(std::move(compute)) {}
 
   T get() {
+    const Instant asked = Clock::now();
     const MutexLock lock(mutex_);
-    if (const Instant start = Clock::now(); !value_ || start >= stale_at_) {
-      value_ = compute_();
-      const Instant end = Clock::now();
-      stale_at_ = end + std::max(least_rest_, (end - start) * rest_factor_);
+    if (value_ && asked < stale_at_) return *value_;
+    const Instant start = Clock::now();
+    value_ = compute_();
+    stale_at_ = Clock::now();
+    if constexpr (requires { value_->status(); }) {
+      if (!value_->ok()) return *value_;
     }
+    const Duration rest = std::max(keeping_.least_rest, (stale_at_ - start) * keeping_.rest_factor);
+    stale_at_ = std::clamp(start + keeping_.greatest_age, stale_at_, stale_at_ + rest);
     return *value_;
   }
 
  private:
-  const Duration least_rest_;
-  const int rest_factor_;
+  const Keeping keeping_;
   const std::function<T()> compute_;
   Mutex mutex_;
   std::optional<T> value_ GUARDED_BY(mutex_);

@@ -18,6 +18,12 @@ struct WebFlags {
   std::vector<std::string> server_names;
 };
 
+// A roll whose record is damaged must not hide the hosts.
+Result<Rolls> rolls_to_show(const Client& client) {
+  Result<Rolls> rolls = read_current_rolls(client.store());
+  return absl::IsDataLoss(rolls.status()) ? Rolls() : std::move(rolls);
+}
+
 // The fleet as an operator's commands see it.
 class FleetOutlook final : public Outlook {
  public:
@@ -47,23 +53,25 @@ class FleetOutlook final : public Outlook {
     ASSIGN_OR_RETURN(overview.hosts, list_hosts(client_));
     ASSIGN_OR_RETURN(overview.migrations,
                      list_migrations(client_, {.limit = Overview::kMostEnded, .all_open = true}));
-    overview.rolls = read_current_rolls(client_.store()).value_or(Rolls());
+    ASSIGN_OR_RETURN(overview.rolls, rolls_to_show(client_));
     return overview;
   }
 
   const Client client_;
   // Many browsers cost the fleet no more than one.
-  Cached<Result<Overview>> overview_{400ms, 1, [this] { return read_overview(); }};
+  Cached<Result<Overview>> overview_{{400ms, 1, 5s}, [this] { return read_overview(); }};
   Cached<Result<std::vector<api::Event>>> events_{
-      1s, 10, [this] { return EventReader(client_.store(), {.limit = kMostEvents}).next(); }};
+      {1s, 10, 5s}, [this] { return EventReader(client_.store(), {.limit = kMostEvents}).next(); }};
 };
 
 Result<HttpReply> metrics(const Client& client) {
-  ASSIGN_OR_RETURN(const Rolls rolls, read_current_rolls(client.store()));
-  ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
+  const Result<Rolls> rolls = rolls_to_show(client);
+  const Result<std::vector<api::Host>> hosts =
+      rolls.ok() ? published_hosts(client) : rolls.status();
   Scrape scrape;
-  add_hosts(scrape, hosts);
-  add_rolls(scrape, rolls);
+  scrape.gauge("fleet_etcd_up", "Whether etcd answered this scrape.", hosts.ok() ? 1 : 0);
+  if (hosts.ok()) add_hosts(scrape, *hosts);
+  if (rolls.ok()) add_rolls(scrape, *rolls);
   return HttpReply{scrape.text(), Scrape::kContentType};
 }
 

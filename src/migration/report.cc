@@ -249,7 +249,8 @@ Migration Report::status() const {
   status.set_reverse_wire_bytes(source_.bytes_received());
   status.set_round_trip_ms(to_milliseconds(source_.round_trip()));
   status.set_checkpoints(lender_.checkpoints_applied());
-  status.set_vms_lent(count_on_loan());
+  // Without a lease they stand still, and after the commit they are no longer on loan.
+  if (source_.now() < state_.facts.lease_end) status.set_vms_lent(count_on_loan());
   status.set_reverse_rate_bytes_per_s(static_cast<uint64_t>(reverse_rate_.per_second()));
   exporter_.describe(status);
   if (status.state() == Migration::SUSPENDED) {

@@ -249,3 +249,10 @@ def test_a_group_of_a_thousand_commits(cluster, way):
     assert (len(status["vms"]), status["pages_verified"]) == (1000, 1000 * 64)
     assert cluster.placement() == {("b", "running")} and list(cluster.vms()) == names
     cluster.assert_no_leaks()
+
+
+def test_a_refused_vm_is_not_counted_in_what_its_host_uses(cluster):
+    cluster.add_host("a", memory="32MiB")
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "20MiB")
+    create = ("vm", "create", "v", "--host", "a", "--template", "t", "--private-fraction", 1)
+    assert "20 MiB of its 32 MiB" in cluster.cli.error(*create, expect=None).replace(".0", "")

@@ -97,6 +97,8 @@ def test_a_cordon_is_a_metric(cluster, http, web):
         cluster.cli("host", order, "b")
         wait_until(lambda: metrics(http["b"])["cordoned"] == value, f"b to see the {order}")
         assert metrics(http["a"])["cordoned"] == 0
+        own_page = json.loads(fetch(http["b"], "/api/hosts/b")[1])["host"]
+        assert own_page["state"] == ("cordoned" if value else "ready")
 
     cluster.cli("host", "cordon", "b", "--reason", "fans")
     cluster.hosts["b"].kill()
@@ -179,8 +181,21 @@ def test_an_agent_without_etcd_is_healthy_but_not_ready(cluster):
     a.begin_start()
     wait_until(lambda: fetch(address, "/healthz")[0] == 200, "the next agent")
     assert "is starting" in fetch(address, "/readyz")[1]
+    assert metrics(address)["etcd_up"] == 0 and "cordoned" not in metrics(address)
     cluster.etcd.start()
     wait_until(lambda: fetch(address, "/readyz")[0] == 200, "the agent to catch up")
+
+
+def test_metrics_answer_without_etcd(cluster, http, web):
+    cluster.etcd.kill()
+    cluster.hosts["a"].kill_agent()
+    cluster.hosts["a"].begin_start()
+    wait_until(lambda: fetch(http["a"], "/healthz")[0] == 200, "the next agent")
+    wait_until(lambda: metrics(http["a"]).get('vms{state="running"}') == 8, "it to count its VMs")
+    assert metrics(http["a"])["etcd_up"] == 0 and "vms_lost" not in metrics(http["a"])
+    assert metrics(web.address) == {"fleet_etcd_up": 0}
+    cluster.etcd.start()
+    wait_until(lambda: fetch(http["a"], "/readyz")[0] == 200, "the agent to catch up")
 
 
 def test_two_agents_cannot_share_an_http_address(cluster, http, tmp_path):
@@ -259,9 +274,14 @@ def test_copies_count_as_kept_until_an_operator_has_dealt_with_them(cluster, res
         a.start()
     wait_until(lambda: metrics(address)["kept_copies"] == len(herd), "the copies to be counted")
 
+    def lent():
+        return sum(value for name, value in metrics(address).items() if "vms_lent" in name)
+
+    wait_until(lambda: lent() == 0, "the loans to lapse")
+
     b.start()
     wait_until(lambda: len(cluster.migration(id)["quarantined_vms"]) == len(herd), "the quarantine")
-    assert metrics(address)["kept_copies"] == len(herd)
+    assert metrics(address)["kept_copies"] == metrics(address)['vms{state="stopped"}'] == len(herd)
     for name in herd:
         cluster.cli("vm", "revive", name, "--host", "a")
     assert metrics(address)["kept_copies"] == 0

@@ -84,6 +84,16 @@ TEST_F(TemplateInAFile, IsTakenUpWheneverItsFileAppears) {
   EXPECT_TRUE(comes_back() && recorded());
 }
 
+TEST_F(TemplateInAFile, IsListedThoughItsFileAppearsWithoutTheRegistry) {
+  ASSERT_TRUE(remove(/*force=*/true).ok());
+  etcd_cuts(source) = 1;
+  source.disk.files = sound_;
+  EXPECT_FALSE(comes_back());
+  EXPECT_EQ(check().templates_size(), 1);
+  etcd_cuts(source) = 0;
+  EXPECT_TRUE(comes_back() && recorded());
+}
+
 TEST_F(TemplateInAFile, AnUploadThatIsTooLongIsRefused) {
   ASSERT_TRUE(remove(/*force=*/true).ok());
   EXPECT_TRUE(absl::IsInvalidArgument(upload(/*pieces=*/2)));

@@ -200,10 +200,10 @@ Result<Incarnation> join_fleet(HostRegistry& registry, const AgentOptions& optio
   return self;
 }
 
-// However often it is asked for, it takes at most 2% of a processor.
+// However often it is asked for, it takes 2% of a processor, or what its greatest age needs.
 Cached<api::Census> census_of(Host& host) {
   const Locked making(host.lock);
-  return {1s, 50, [&host, census = Census(host.hypervisor)]() mutable {
+  return {{1s, 50, 25s}, [&host, census = Census(host.hypervisor)]() mutable {
             const Locked locked(host.lock);
             return census.take();
           }};
@@ -266,10 +266,10 @@ bool every_vm_has_a_process(Host& host) {
 }
 
 // Settles what the last agent left, and only then takes commands and migrations.
-[[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
-                        GuestPorts& guest_ports, Orphans& orphans, EventLog& events,
-                        NoticeReader& notices, const Uptime& uptime, const sigset_t& endings) {
-  Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
+[[noreturn]] void serve(const AgentOptions& options, Host& host, Migrations& migrations,
+                        Cached<api::Census>& census, Ports& ports, GuestPorts& guest_ports,
+                        Orphans& orphans, EventLog& events, NoticeReader& notices,
+                        const Uptime& uptime, const sigset_t& endings) {
   events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
   Templates templates(host, folder);
@@ -280,12 +280,21 @@ bool every_vm_has_a_process(Host& host) {
   });
 
   const auto catch_up = [&](const std::function<Status()>& step) {
-    if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
+    const Status status = once_etcd_answers(endings, [&] {
+      Status taken = step();
+      ports.state().note_registry(!absl::IsUnavailable(taken));
+      return taken;
+    });
+    if (!status.ok()) quit(status);
   };
-  loop.add({.hear = [&](const auto&, const auto& answer) { notices.hear(answer.notices()); }});
+  const auto hear = [&](const calls::Notices& heard) {
+    notices.hear(heard);
+    ports.state().hear(heard);
+  };
+  loop.add({.hear = [&](const auto&, const auto& answer) { hear(answer.notices()); }});
   catch_up([&] {  // First, so that nobody who is revoked is obeyed.
     const Result<calls::Synced> answer = host.registry.sync();
-    if (answer.ok()) notices.hear(answer->notices());
+    if (answer.ok()) hear(answer->notices());
     return answer.status();
   });
   catch_up([&] { return migrations.recover(); });
@@ -306,7 +315,6 @@ bool every_vm_has_a_process(Host& host) {
 
   start_thread(
       [&] { keep_house(host, templates, migrations, guest_ports, events, loop, options.history); });
-  Cached<api::Census> census = census_of(host);
   uptime.note_running();
   ports.open(host, templates, migrations, census);
   host.platform.spawn("templates", [&] {
@@ -319,7 +327,7 @@ bool every_vm_has_a_process(Host& host) {
     *request.mutable_figures() = describe_host(host, templates);
     request.mutable_figures()->clear_labels();  // They are in its record.
   }});
-  loop.add({.ended = [&](const Status& status) { ports.monitor().note_registry(status.ok()); }});
+  loop.add({.ended = [&](const Status& status) { ports.state().note_registry(status.ok()); }});
   loop.add({.hear = [&, losses = uint64_t{0}](const auto&, const auto&) mutable {
     const uint64_t now = host.registry.membership().losses();
     if (std::exchange(losses, now) == now) return;
@@ -381,23 +389,29 @@ Status run_agent(const AgentOptions& options) {
   ports.open_for(rivals);
   start_thread([&] { rivals.keep_watch(); });
 
-  // The residents are served from here on. All else waits for etcd.
-  if (!self.ok())
-    self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
-  if (!self.ok() && !absl::IsAlreadyExists(self.status())) quit(self.status());
   NativeFolder unmade(options.state_dir / (options.name + ".unmade"));
   Host host{platform,
             lock,
             hypervisor,
             registry,
-            self.value_or(Incarnation{options.name}),
+            Incarnation{options.name},
             options.labels,
             guest_log(options),
             options.security,
             &unmade,
             [&] { return state_folder.check_alone(); }};
-  if (!self.ok()) give_up_name(host, self.status());
-  serve(options, host, ports, guest_ports, orphans, events, notices, uptime, endings);
+  Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
+  Cached<api::Census> census = census_of(host);
+  ports.monitor().watch(host, migrations, census);
+
+  // The residents are served and counted from here on. All else waits for etcd.
+  if (!self.ok())
+    self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
+  if (absl::IsAlreadyExists(self.status())) give_up_name(host, self.status());
+  if (!self.ok()) quit(self.status());
+  host.self.number = self->number;
+  serve(options, host, migrations, census, ports, guest_ports, orphans, events, notices, uptime,
+        endings);
 }
 
 }  // namespace caravan

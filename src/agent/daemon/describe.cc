@@ -5,6 +5,7 @@
 #include <set>
 
 #include "agent/host/quarantine.h"
+#include "agent/host/settlement.h"
 
 namespace caravan {
 namespace {
@@ -27,6 +28,10 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   if (is_quarantined(vm)) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.describe_activity());
+  }
+  if (is_unattended(vm)) {
+    description.set_state(api::Vm::UNKNOWN);
+    description.set_note("it is stopped until its agent has settled its migration");
   }
   if (vm.observer != nullptr) {
     description.set_state(api::Vm::MIGRATING);
@@ -53,16 +58,27 @@ api::VmList::Copy describe_copy(const Vm& vm) REQUIRES(host_lock) {
 
 }  // namespace
 
-api::Host describe_host(const Host& host) {
+bool is_unattended(const Vm& vm) {
+  return vm.activity == Activity::kNone && vm.observer == nullptr &&
+         (awaits_outcome(vm) || vm.metadata().standing == Standing::kArriving);
+}
+
+api::Host describe_identity(const std::string& name, const Security& keyring) {
   api::Host description;
-  if (const Security& keyring = host.security) {
+  description.set_name(name);
+  description.set_version(CARAVAN_VERSION);
+  if (keyring) {
     description.set_certificate_expires_unix_ms(keyring->certificates().front().expires_unix_ms);
     for (const std::string& text : keyring->warnings()) description.add_certificate_warnings(text);
     description.set_revoked_certificates(keyring->revocations().serials.size());
   }
+  return description;
+}
+
+api::Host describe_host(const Host& host) {
+  api::Host description = describe_identity(host.name(), host.security);
   const Locked locked(host.lock);
   const FrameStore& store = host.store();
-  description.set_name(host.name());
   description.mutable_labels()->insert(host.labels.begin(), host.labels.end());
   description.set_memory_cap_bytes(store.cap() * kPageBytes);
   {

@@ -8,6 +8,12 @@
 
 namespace caravan {
 
+// Whether it is in a migration of the last agent, which this one has yet to take up.
+bool is_unattended(const Vm& vm) REQUIRES(host_lock);
+
+// What an agent knows of its host from the start.
+api::Host describe_identity(const std::string& name, const Security& keyring);
+
 api::Host describe_host(const Host& host);
 api::Host describe_host(const Host& host, const Templates& templates);
 // No names means all. Names that the host does not know are left out.

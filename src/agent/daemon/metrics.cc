@@ -30,14 +30,13 @@ void add_memory(Scrape& scrape, const api::Host& host, const api::Census& census
 }
 
 void add_vms(Scrape& scrape, const api::Host& host, const api::VmList& list) {
-  for (const api::Vm::State state : {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING}) {
+  for (const auto state :
+       {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING, api::Vm::UNKNOWN}) {
     scrape.gauge("vms", "VMs on this host.", std::ranges::count(list.vms(), state, &api::Vm::state),
-                 {{"state", enum_name(state)}});
+                 {{"state", state == api::Vm::UNKNOWN ? "stopped" : enum_name(state)}});
   }
   scrape.gauge("vms_waiting_for_memory", "VMs that cannot write because the host is full.",
                host.vms_waiting_for_memory());
-  scrape.gauge("vms_lost", "VMs of this host that have died, until they are deleted.",
-               host.vms_lost());
 }
 
 void add_direction(Scrape& scrape, const std::string& role, const MigrationTotals& totals) {
@@ -102,13 +101,19 @@ void add_migrations(Scrape& scrape, const std::string& host, const Migrations::H
   add_direction(scrape, "source", history.outbound);
   add_direction(scrape, "destination", history.inbound);
   add_guests_costs(scrape, history.outbound);
-  uint64_t in_doubt = 0;
   for (const api::Migration& status : history.latest) {
-    if (status.in_doubt()) ++in_doubt;
     if (status.source() == host && !is_final(status)) add_progress(scrape, status);
   }
+}
+
+void add_guests(Scrape& scrape, const api::Host& host, const Readings::Guests& guests) {
+  add_memory(scrape, host, guests.census);
+  add_vms(scrape, host, guests.vms);
+  add_migrations(scrape, host.name(), guests.migrations);
   scrape.gauge("migrations_in_doubt", "Migrations that wait for etcd to say how they end.",
-               in_doubt);
+               guests.migrations_in_doubt);
+  scrape.gauge("kept_copies", "Stopped copies of VMs that are not known to run elsewhere.",
+               guests.kept_copies);
 }
 
 void add_certificates(Scrape& scrape, const Readings& readings) {
@@ -129,13 +134,14 @@ std::string to_metrics(const Readings& readings) {
                {{"host", readings.host.name()}, {"version", CARAVAN_VERSION}});
   scrape.gauge("etcd_up", "Whether etcd took the agent's last sign of life.",
                readings.registry_answers ? 1 : 0);
-  scrape.gauge("cordoned", "Whether the host is cordoned.", readings.cordoned ? 1 : 0);
+  if (const api::Host::State state = readings.host.state(); state != api::Host::UNKNOWN)
+    scrape.gauge("cordoned", "Whether the host is cordoned.", state == api::Host::CORDONED ? 1 : 0);
+  if (readings.caught_up) {
+    scrape.gauge("vms_lost", "VMs of this host that have died, until they are deleted.",
+                 readings.host.vms_lost());
+  }
   add_certificates(scrape, readings);
-  add_memory(scrape, readings.host, readings.census);
-  add_vms(scrape, readings.host, readings.vms);
-  add_migrations(scrape, readings.host.name(), readings.migrations);
-  scrape.gauge("kept_copies", "Stopped copies of VMs that are not known to run elsewhere.",
-               readings.kept_copies);
+  if (readings.guests) add_guests(scrape, readings.host, *readings.guests);
   return scrape.text();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "agent/host/migrations.h"
@@ -7,16 +8,21 @@
 
 namespace caravan {
 
-// All that a host's metrics are made from.
+// All that a host's metrics are made from. What the agent does not know yet has no metric.
 struct Readings {
   api::Host host;
-  api::VmList vms;
-  api::Census census;
-  Migrations::History migrations;
   std::vector<Certificate> certificates;
-  uint64_t kept_copies = 0;
-  bool cordoned = false;
   bool registry_answers = false;
+  bool caught_up = false;  // With the registry, which says what has been lost.
+
+  struct Guests {
+    api::VmList vms;
+    api::Census census;
+    Migrations::History migrations;
+    uint64_t migrations_in_doubt = 0;
+    uint64_t kept_copies = 0;
+  };
+  std::optional<Guests> guests;  // Once it has looked for those of the last agent.
 };
 
 // In Prometheus's text format. docs/monitoring.md lists them.

@@ -5,6 +5,7 @@
 #include "agent/daemon/describe.h"
 #include "agent/daemon/metrics.h"
 #include "agent/host/quarantine.h"
+#include "agent/host/settlement.h"
 #include "agent/web/scrape.h"
 
 namespace caravan {
@@ -26,6 +27,19 @@ uint64_t count_kept_copies(const Host& host, const Migrations::History& history)
   return kept.size();
 }
 
+// Those of the last agent are not in the history until the registry has answered.
+uint64_t count_migrations_in_doubt(const Host& host, const Migrations::History& history) {
+  std::set<std::string> ids;
+  for (const api::Migration& status : history.latest) {
+    if (status.in_doubt()) ids.insert(status.id());
+  }
+  const Locked locked(host.lock);
+  for (const auto& vm : host.hypervisor.select(awaits_outcome)) {
+    if (is_unattended(*vm)) ids.insert(migration_of(vm->metadata().migration.str()));
+  }
+  return ids.size();
+}
+
 }  // namespace
 
 void Monitor::add_routes(HttpServer& server) {
@@ -39,11 +53,16 @@ void Monitor::add_routes(HttpServer& server) {
   add_page(server, *this);
 }
 
-void Monitor::open(Host& host, Migrations& migrations, Cached<api::Census>& census) {
+void Monitor::watch(Host& host, Migrations& migrations, Cached<api::Census>& census) {
   host_ = &host;
   migrations_ = &migrations;
   census_ = &census;
-  open_ = true;
+  watching_ = true;
+}
+
+api::Host Monitor::describe() const {
+  return state_.add_to(watching_ ? describe_host(*host_)
+                                 : describe_identity(options_.name, options_.security));
 }
 
 Status Monitor::check_open() const {
@@ -53,7 +72,7 @@ Status Monitor::check_open() const {
 
 Result<HttpReply> Monitor::health() const {
   // An agent that is stuck with the lock never answers, which is a prober's sign to restart it.
-  if (open_) const Locked locked(host_->lock);
+  if (watching_) const Locked locked(host_->lock);
   return HttpReply{"ok\n"};
 }
 
@@ -63,28 +82,30 @@ Result<HttpReply> Monitor::readiness() const {
     const Status accepted = keyring->vet(keyring->credentials()->certificate).status();
     if (!accepted.ok()) return error(Code::kUnavailable, "{}", message_of(accepted));
   }
-  if (registry_answers_) return health();
+  if (state_.registry_answers()) return health();
   return error(Code::kUnavailable, "etcd does not answer: VMs run on, but none can move");
 }
 
 Result<HttpReply> Monitor::metrics() const {
-  RETURN_IF_ERROR(check_open());
-  const Migrations::History history = migrations_->history();
-  return HttpReply{to_metrics({.host = describe_host(*host_),
-                               .vms = describe_vms(*host_, *migrations_),
-                               .census = census_->get(),
-                               .migrations = history,
-                               .certificates = host_->security ? host_->security->certificates()
-                                                               : std::vector<Certificate>(),
-                               .kept_copies = count_kept_copies(*host_, history),
-                               .cordoned = notices_.cordoned(),
-                               .registry_answers = registry_answers_}),
-                   Scrape::kContentType};
+  const bool caught_up = open_;
+  const bool watching = watching_;
+  Readings readings{
+      .host = describe(), .registry_answers = state_.registry_answers(), .caught_up = caught_up};
+  if (options_.security) readings.certificates = options_.security->certificates();
+  if (watching) {
+    const Migrations::History history = migrations_->history();
+    readings.guests = {.vms = describe_vms(*host_, *migrations_),
+                       .census = census_->get(),
+                       .migrations = history,
+                       .migrations_in_doubt = count_migrations_in_doubt(*host_, history),
+                       .kept_copies = count_kept_copies(*host_, history)};
+  }
+  return HttpReply{to_metrics(readings), Scrape::kContentType};
 }
 
 Result<Overview> Monitor::overview() {
   RETURN_IF_ERROR(check_open());
-  return Overview{.hosts = {describe_host(*host_)},
+  return Overview{.hosts = {describe()},
                   .migrations = migrations_->history().latest,
                   .only_host = host_->name()};
 }
@@ -96,7 +117,7 @@ Result<HostDetail> Monitor::host(const std::string& name) {
                  host_->name());
   }
   const api::VmList list = describe_vms(*host_, *migrations_);
-  return HostDetail{describe_host(*host_), {list.vms().begin(), list.vms().end()}, census_->get()};
+  return HostDetail{describe(), {list.vms().begin(), list.vms().end()}, census_->get()};
 }
 
 Result<api::Migration> Monitor::migration(const std::string& id) {

@@ -2,8 +2,9 @@
 
 #include <atomic>
 
+#include "agent/daemon/agent.h"
 #include "agent/daemon/event_log.h"
-#include "agent/daemon/notice_reader.h"
+#include "agent/daemon/own_state.h"
 #include "agent/host/migrations.h"
 #include "agent/web/page.h"
 #include "base/cached.h"
@@ -14,14 +15,15 @@ namespace caravan {
 // are, so it tells of this host alone, and no request reaches etcd. Thread-safe.
 class Monitor final : public Outlook {
  public:
-  Monitor(const EventLog& events, const NoticeReader& notices)
-      : events_(events), notices_(notices) {}
+  Monitor(const AgentOptions& options, const EventLog& events, const OwnState& state)
+      : options_(options), events_(events), state_(state) {}
 
   void add_routes(HttpServer& server);
 
-  // Until this is called the agent is healthy, but not ready.
-  void open(Host& host, Migrations& migrations, Cached<api::Census>& census);
-  void note_registry(bool answers) { registry_answers_ = answers; }
+  // Until this is called the metrics tell nothing of VMs or memory.
+  void watch(Host& host, Migrations& migrations, Cached<api::Census>& census);
+  // Until this is called, after `watch`, the agent is healthy but not ready.
+  void open() { open_ = true; }
 
  private:
   Result<Overview> overview() override;
@@ -30,17 +32,19 @@ class Monitor final : public Outlook {
   Result<std::vector<api::Event>> events() override { return events_.latest(); }
 
   Status check_open() const;
+  api::Host describe() const;
   Result<HttpReply> health() const;
   Result<HttpReply> readiness() const;
   Result<HttpReply> metrics() const;
 
+  const AgentOptions& options_;
   const EventLog& events_;
-  const NoticeReader& notices_;
+  const OwnState& state_;
   Host* host_ = nullptr;
   Migrations* migrations_ = nullptr;
   Cached<api::Census>* census_ = nullptr;
+  std::atomic<bool> watching_ = false;
   std::atomic<bool> open_ = false;
-  std::atomic<bool> registry_answers_ = true;
 };
 
 }  // namespace caravan

@@ -55,7 +55,7 @@ void Ports::open(Host& host, Templates& templates, Migrations& migrations,
                  Cached<api::Census>& census) {
   TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
   data_port_->open(migrations, exchange);
-  monitor_.open(host, migrations, census);
+  monitor_.open();
   service_.open(host, templates, exchange, migrations, census);
 }
 

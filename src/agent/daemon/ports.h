@@ -27,8 +27,8 @@ class Ports {
         Uptime& uptime, MemoFile& memo)
       : options_(options),
         tls_(tls),
-        service_(options, events, notices, uptime, memo),
-        monitor_(events, notices) {}
+        service_(options, events, notices, uptime, memo, state_),
+        monitor_(options, events, state_) {}
 
   Status listen();
   // From here on, it and these must last as long as the process.
@@ -39,6 +39,7 @@ class Ports {
   Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
   const TlsContext& tls() const { return tls_; }
   Monitor& monitor() { return monitor_; }
+  OwnState& state() { return state_; }
 
  private:
   Status listen_for_api();
@@ -46,6 +47,7 @@ class Ports {
 
   const AgentOptions& options_;
   const TlsContext& tls_;
+  OwnState state_;
   std::optional<TemplateExchange> exchange_;
   Service service_;
   std::unique_ptr<ApiServer> api_;

@@ -8,6 +8,7 @@
 #include "agent/daemon/memo_file.h"
 #include "agent/daemon/notice_reader.h"
 #include "agent/daemon/open_calls.h"
+#include "agent/daemon/own_state.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/daemon/uptime.h"
 #include "agent/host/migrations.h"
@@ -23,12 +24,13 @@ namespace caravan {
 class Service final : public api::Agent::Service {
  public:
   Service(const AgentOptions& options, EventLog& events, NoticeReader& notices, Uptime& uptime,
-          MemoFile& memo)
+          MemoFile& memo, const OwnState& state)
       : security_(options.security),
         events_(events),
         notices_(notices),
         uptime_(uptime),
-        memo_(memo) {}
+        memo_(memo),
+        state_(state) {}
 
   // Those that change nothing, and show nothing of a VM's memory.
   static std::set<std::string> calls_for_viewers();
@@ -100,6 +102,7 @@ class Service final : public api::Agent::Service {
   NoticeReader& notices_;
   Uptime& uptime_;
   MemoFile& memo_;
+  const OwnState& state_;
   PauseOrders pauses_;
   mutable OpenCalls open_calls_{security_};
   Host* host_ = nullptr;

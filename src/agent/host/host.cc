@@ -48,7 +48,7 @@ records::Vm Host::record_of(const Vm& vm) const {
   return record;
 }
 
-Status Host::out_of_memory(const std::string& what, uint64_t frames) const {
+Status Host::out_of_memory(const std::string& what, uint64_t frames, uint64_t taken) const {
   if (store().short_of_disk()) {
     return error(Code::kResourceExhausted,
                  "host {} is too full for {}: make room on the file system of its --store-file",
@@ -59,7 +59,7 @@ Status Host::out_of_memory(const std::string& what, uint64_t frames) const {
       "host {} is too full for {}{}: {} of its {} are in use or reserved; delete something, or "
       "choose another host",
       name(), what, frames > 0 ? fmt::format(", which needs {}", format_frames(frames)) : "",
-      format_frames(store().cap() - store().available()), format_frames(store().cap()));
+      format_frames(store().cap() - store().available() - taken), format_frames(store().cap()));
 }
 
 Status check_bandwidth(uint64_t bits_per_s) {

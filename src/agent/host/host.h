@@ -26,7 +26,7 @@ struct Host {
   HostLock& lock;
   Hypervisor& hypervisor GUARDED_BY(host_lock);
   HostRegistry& registry;  // It blocks, so never call it with the lock.
-  const Incarnation self;
+  Incarnation self;        // Its number is set when the agent joins, and stays.
   const std::map<std::string, std::string> labels;
   const std::filesystem::path guest_log;
   const Security security;
@@ -61,7 +61,8 @@ struct Host {
   // The same, but FAILED_PRECONDITION if it is busy.
   Result<std::shared_ptr<Vm>> idle(const std::string& vm) const REQUIRES(host_lock);
   records::Vm record_of(const Vm& vm) const;
-  Status out_of_memory(const std::string& what, uint64_t frames) const;
+  // `what` needs so many frames, if that is known, and gives back those that it has `taken`.
+  Status out_of_memory(const std::string& what, uint64_t frames, uint64_t taken = 0) const;
 };
 
 // For an operator's limit on a rate, of which 0 is none.

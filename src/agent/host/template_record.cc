@@ -1,5 +1,7 @@
 #include "agent/host/template_record.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace caravan {
@@ -41,6 +43,8 @@ Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames, 
   if (const auto own = shelf_.copy(); own && own != identity)
     return template_name_taken(identity.name);
   const bool is_new = !shelf_.may_have(identity.digest);
+  if (is_new) shelf_.arriving = identity.digest;
+  const absl::Cleanup arrived = [&]() REQUIRES(host_lock) { shelf_.arriving.clear(); };
   if (const Status written = shelf_.write(label, frames.frames()); !written.ok()) {
     return error(written.code(), "host {} cannot keep template {} on disk: {}", host_.name(),
                  identity.name, message_of(written));

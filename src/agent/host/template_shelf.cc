@@ -145,13 +145,14 @@ api::Template TemplateShelf::describe(const TemplateIdentity& identity) const {
 std::vector<api::Template> TemplateShelf::describe_idle_files(bool conflicted) const {
   std::vector<api::Template> idle;
   for (const auto& [digest, file] : files_) {
-    if (holds(digest) || (file.problem.empty() && file.tagged && !conflicted)) continue;
+    if (holds(digest) || (digest == arriving && file.problem.empty())) continue;
     api::Template& description = idle.emplace_back(describe(identity_of(file.label)));
     description.set_untagged(!file.tagged);
     description.set_unreadable(file.state == State::kUnreadable);
-    description.set_problem(file.tagged || !file.usable()
-                                ? file.problem
-                                : "untagged: its name was given to other bytes");
+    description.set_problem(
+        !file.tagged && file.usable()         ? "untagged: its name was given to other bytes"
+        : file.problem.empty() && !conflicted ? "it is on disk only, until it is needed"
+                                              : file.problem);
   }
   return idle;
 }

@@ -76,6 +76,9 @@ class TemplateShelf {
       REQUIRES(host_lock);
   Status export_copy(const TemplateIdentity& identity, const Exporter& send) REQUIRES(host_lock);
 
+  // The digest of bytes that are being created or fetched, whose file is not listed meanwhile.
+  std::string arriving GUARDED_BY(host_lock);
+
  private:
   const TemplateIndex::Entry* entry() const REQUIRES(host_lock);
   bool holds(const std::string& digest) const REQUIRES(host_lock);

@@ -345,7 +345,7 @@ Duration Templates::repair_files() {
                                                 : std::min(2 * state->rest + 1s, kLongestRest);
       state->rests_until = host_.lock.now() + state->rest;
     }
-    if (!state->record.settled()) Turn(*this, name)->record.report().IgnoreError();
+    if (!state->record.settled()) Turn(*this, name)->record.report_and_load().IgnoreError();
   }
   std::erase_if(states_, [](const auto& each) REQUIRES(host_lock) {
     const std::shared_ptr<State>& state = each.second;

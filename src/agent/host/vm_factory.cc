@@ -115,7 +115,7 @@ class VmBatch {
         const FramesLocked locked(host_.store());
         return pool.add_new(reservation);
       }();
-      if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames());
+      if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames(), pool.size());
       const MutablePageView frame = arena.write(*fresh);
       const FrameId model =
           origin.identify(static_cast<PageNumber>(to_range(seed, origin.pages())));
@@ -176,9 +176,21 @@ class VmBatch {
     const auto failure = std::ranges::find_if(vms_, failed);
     if (failure == vms_.end()) return ok();
     if ((*failure)->alive())
-      return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0);
+      return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0,
+                                 private_pages());
     return error(Code::kInternal, "VM {} exited as it started; see {}", (*failure)->name(),
                  host_.guest_log.string());
+  }
+
+  uint64_t private_pages() const REQUIRES(host_lock) {
+    uint64_t pages = 0;
+    for (const auto& vm : vms_) {
+      std::vector<FrameId> frames(vm->memory().pages());
+      vm->memory().identify(PageNumber{0}, frames);
+      pages += std::ranges::count(frames, kPrivatePage);
+      host_.lock.yield();
+    }
+    return pages;
   }
 
   Status record_owners(const std::vector<records::Vm>& records) {

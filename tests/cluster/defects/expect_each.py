@@ -21,7 +21,6 @@ TIMED = {
     "drain-calls-a-vm-lost-that-another-has-just-moved",
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",
-    "short-freeze-keeps-the-metrics-stale-for-minutes",
 }
 
 

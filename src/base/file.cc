@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "base/folder_sync.h"
 #include "base/random.h"
 
 namespace caravan {
@@ -68,8 +69,17 @@ Result<std::string> read_file(const fs::path& path, size_t most_bytes) {
 
 Status make_folder(const fs::path& path) {
   std::error_code failure;
+  std::vector<fs::path> missing;
+  for (fs::path part = path; part.has_relative_path() && !fs::exists(part, failure);)
+    part = missing.emplace_back(part).parent_path();
   fs::create_directories(path, failure);
-  return failure ? as_invalid(with_errno(failure.value(), "cannot make " + path.string())) : ok();
+  if (failure) return as_invalid(with_errno(failure.value(), "cannot make " + path.string()));
+  for (const fs::path& made : missing) {
+    // A folder that may be written but not read cannot be synced.
+    if (Status synced = sync_folder_of(made); !synced.ok() && errno_of(synced) != EACCES)
+      return synced;
+  }
+  return ok();
 }
 
 Result<fs::path> make_unique_folder(const fs::path& parent, std::string_view prefix) {
@@ -81,11 +91,12 @@ Result<fs::path> make_unique_folder(const fs::path& parent, std::string_view pre
 Status replace_file(const std::filesystem::path& path, std::string_view text, int mode) {
   const std::string draft = fmt::format("{}.{:x}", path.string(), fresh_seed());
   ASSIGN_OR_RETURN(const Fd file, open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
-  if (::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
-      ::fsync(file.get()) == 0 && ::rename(draft.c_str(), path.c_str()) == 0) {
-    ASSIGN_OR_RETURN(const Fd folder, open_file(path.parent_path() / ".", O_RDONLY | O_DIRECTORY));
-    if (::fsync(folder.get()) == 0) return ok();
+  for (ssize_t written = 1; !text.empty() && written > 0;) {  // A short write gives no reason.
+    written = ::write(file.get(), text.data(), text.size());
+    text.remove_prefix(std::max<ssize_t>(written, 0));
   }
+  if (text.empty() && ::fsync(file.get()) == 0 && ::rename(draft.c_str(), path.c_str()) == 0)
+    return sync_folder_of(path);
   Status failure = os_error("cannot write {}", path.string());
   ::unlink(draft.c_str());
   return failure;

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
+#include <thread>
+
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
@@ -24,6 +26,7 @@ struct CertsFlags {
   bool authority = false;
   Life life;
 
+  bool names_nobody() const { return holders().empty() && !etcd && !authority; }
   std::set<Principal> holders() const {
     std::set<Principal> all;
     for (const auto& [role, of_role] : names) {
@@ -102,24 +105,18 @@ Result<Settings> settings_for(const fs::path& directory, const Program& program)
   return complete_settings(given, local_cluster_directory(), operator_file());
 }
 
-Result<Client> connect_to_cluster_of(const fs::path& directory, const Settings& settings) {
-  ASSIGN_OR_RETURN(Client client, connect_with(settings));
+Result<bool> is_of_authority(const Security& holder, const fs::path& directory) {
   ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
                    read_certificate(IdentityFiles::of_authority(directory).certificate));
-  if (client.security() &&
-      signed_by(authority.get(),
-                parse_certificate(client.security()->credentials()->certificate).get())) {
-    return client;
-  }
-  return invalid("the cluster at {} is not that of {}", settings.etcd_urls, directory.string());
+  return holder &&
+         signed_by(authority.get(), parse_certificate(holder->credentials()->certificate).get());
 }
 
-// Another copy of the folder may have revoked somebody, or given a revoked name out again. Gives no
-// client if etcd does not answer, so that nothing waits for it twice.
-Result<Client> after_catching_up(Result<Client> client, const fs::path& directory) {
-  RETURN_IF_ERROR(client.status());
-  RETURN_IF_ERROR(fetch_revocations(*client, directory));
-  return client;
+Result<Client> connect_to_cluster_of(const fs::path& directory, const Settings& settings) {
+  ASSIGN_OR_RETURN(Client client, connect_with(settings));
+  ASSIGN_OR_RETURN(const bool ours, is_of_authority(client.security(), directory));
+  if (ours) return client;
+  return invalid("the cluster at {} is not that of {}", settings.etcd_urls, directory.string());
 }
 
 // The folder has been changed whatever becomes of this, so a failure is a part of the report.
@@ -221,7 +218,7 @@ Result<Report> list(const CertsFlags& flags, const Program& program) {
 Result<std::vector<Issued>> choose_for_renewal(const CertsFlags& flags, const fs::path& directory) {
   ASSIGN_OR_RETURN(std::vector<Issued> chosen, certificates_in(directory));
   const std::set<Principal> named = flags.holders();
-  const bool all = named.empty() && !flags.etcd && !flags.authority;
+  const bool all = flags.names_nobody();
   std::erase_if(chosen, [&](const Issued& issued) {
     if (issued.holder.role == Role::kAuthority) return !flags.authority;
     if (issued.holder.role == Role::kEtcd) return !all && !flags.etcd;
@@ -236,13 +233,25 @@ Result<std::vector<Issued>> choose_for_renewal(const CertsFlags& flags, const fs
   return chosen;
 }
 
+// Their keys may have been made in another copy of the folder.
+void warn_of_hosts_left_out(const Client& client, const std::set<Principal>& renewed) {
+  std::set<std::string> left = hosts_of_fleet(client).value_or(std::set<std::string>());
+  for (const std::string& host : hosts_among(renewed)) left.erase(host);
+  if (left.empty()) return;
+  warn(
+      "these hosts are not renewed, since this folder has no certificate of theirs, or only a "
+      "revoked one: " +
+      absl::StrJoin(left, ", "));
+}
+
 Result<Report> renew(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
   const Result<Settings> settings = settings_for(directory, program);
   // If this fails, a revoked holder may get a renewal, which agents refuse like the rest of its
   // line.
-  if (settings.ok())
-    after_catching_up(connect_to_cluster_of(directory, *settings), directory).IgnoreError();
+  const Result<Client> client =
+      settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
+  const bool answers = client.ok() && fetch_revocations(*client, directory).ok();
   ASSIGN_OR_RETURN(const std::vector<Issued> chosen, choose_for_renewal(flags, directory));
   std::vector<Issued> renewed;
   std::set<Principal> holders;
@@ -251,7 +260,7 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
     const Result<Issued> made = renew_certificate(directory, old, flags.life);
     if (!made.ok() && flags.holders().empty()) {
       // One that has been revoked meanwhile must not cost the others their renewal.
-      ASSIGN_OR_RETURN(const Revocations revoked, merge_revocations(directory, ""));
+      ASSIGN_OR_RETURN(const Revocations revoked, revocations_in(directory));
       if (revoked.covers(old)) continue;
     }
     RETURN_IF_ERROR(made.status());
@@ -259,6 +268,7 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
     holders.insert(issued.holder);
     if (issued.holder.role == Role::kHost) of_hosts.push_back(issued);
   }
+  if (answers && flags.names_nobody()) warn_of_hosts_left_out(*client, holders);
   Report report = report_of(renewed);
   report.json = Json{{"renewed", *report.json}};
   if (of_hosts.size() < renewed.size())
@@ -269,13 +279,37 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
     // The operator's own certificate may have been renewed just now.
     RETURN_IF_ERROR(settings.status());
     ASSIGN_OR_RETURN(const Client afresh, connect_to_cluster_of(directory, *settings));
-    ASSIGN_OR_RETURN(const Delivery delivery, deliver_renewals(afresh, of_hosts));
+    RETURN_IF_ERROR(publish_renewals(afresh, of_hosts).status());
     record(afresh, {"renew-certificates", describe(holders), "", hosts_among(holders)});
-    return delivery;
+    return deliver_renewals(afresh, of_hosts);
   };
   add_delivery(report, deliver(), "copy each host's two files to its folder of certificates");
   return report;
 }
+
+Status would_be_shut_out(const Principal& caller) {
+  return invalid("{} would be shut out before the fleet was told; give another operator's --certs",
+                 describe(caller));
+}
+
+// The list is written before the fleet is told, so the caller must be somebody who can tell it,
+// and who still can afterwards.
+Status check_revoker(const fs::path& certs, const fs::path& directory,
+                     const std::set<Principal>& holders) {
+  ASSIGN_OR_RETURN(const Security caller, Keyring::of_person(certs));
+  ASSIGN_OR_RETURN(const bool ours, is_of_authority(caller, directory));
+  if (!ours)
+    return invalid("the fleet of {} is not that of {}", certs.string(), directory.string());
+  if (holders.contains(caller->holder())) return would_be_shut_out(caller->holder());
+  if (caller->holder().role != Role::kOperator) return needs_an_operator(caller->holder());
+  ASSIGN_OR_RETURN(const Revocations revoked, revocations_in(directory));
+  caller->offer_revocations(revoked.pem);
+  return caller->vet(caller->credentials()->certificate).status();
+}
+
+// A list goes by whole seconds. If a name were issued again and revoked in another copy of the
+// folder within this one, that revocation could not tell that it was the later.
+void let_the_second_pass() { std::this_thread::sleep_for(1s - unix_ms() % 1000 * 1ms); }
 
 Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
@@ -283,25 +317,32 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   if (holders.empty())
     return invalid("say whose, with --host NAME, --operator NAME or --viewer NAME");
   const Result<Settings> settings = settings_for(directory, program);
-  Result<Client> client =
-      settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
-  if (client.ok() && holders.contains(client->security()->holder())) {
-    return invalid(
-        "{} would be shut out before the fleet was told; give another operator's --certs",
-        describe(client->security()->holder()));
-  }
-  client = after_catching_up(std::move(client), directory);
-  RETURN_IF_ERROR(revoke_certificates(directory, holders));
+  const fs::path certs = settings.value_or(program.given_settings()).certs;
+  if (!certs.empty()) RETURN_IF_ERROR(check_revoker(certs, directory, holders));
+  if (const Principal first{Role::kOperator, kFirstOperator};
+      certs.empty() && holders.contains(first))
+    return would_be_shut_out(first);
 
+  // Another copy of the folder may have revoked somebody, or given a revoked name out again.
+  const Result<Client> client =
+      settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
+  const Status fetched = client.ok() ? fetch_revocations(*client, directory) : client.status();
+  const Result<std::set<std::string>> fleet = fetched.ok() ? hosts_of_fleet(*client) : fetched;
+  if (absl::IsPermissionDenied(fleet.status())) return fleet.status();
+  RETURN_IF_ERROR(revoke_certificates(directory, holders, fleet.value_or(std::set<std::string>())));
+
+  const auto deliver = [&]() -> Result<Delivery> {
+    RETURN_IF_ERROR(fetched);  // So that nothing waits for etcd twice.
+    RETURN_IF_ERROR(publish_revocations(*client, directory).status());
+    record(*client, {"revoke-certificates", describe(holders), "", hosts_among(holders)});
+    return deliver_revocations(*client, directory, hosts_among(holders));
+  };
   const std::string list = revocations_file(directory);
   Report report{
       Json{{"revocations", list}},
       fmt::format("Revoked every certificate of {}. The list is {}.\n", describe(holders), list)};
-  const Result<Delivery> delivery =
-      client.ok() ? deliver_revocations(*client, directory) : client.status();
-  if (delivery.ok())
-    record(*client, {"revoke-certificates", describe(holders), "", hosts_among(holders)});
-  add_delivery(report, delivery, "copy that file to each host's folder of certificates");
+  add_delivery(report, deliver(), "copy that file to each host's folder of certificates");
+  let_the_second_pass();
   return report;
 }
 
@@ -309,8 +350,11 @@ Result<Report> publish(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
   ASSIGN_OR_RETURN(const Settings settings, settings_for(directory, program));
   ASSIGN_OR_RETURN(const Client client, connect_to_cluster_of(directory, settings));
-  RETURN_IF_ERROR(publish_revocations(client, directory).status());
-  RETURN_IF_ERROR(publish_renewals(client, directory));
+  ASSIGN_OR_RETURN(const bool revoked, publish_revocations(client, directory));
+  if (revoked) record(client, {"publish-certificates", "the list of revoked certificates"});
+  ASSIGN_OR_RETURN(const std::vector<Issued> renewals, renewals_in(directory));
+  ASSIGN_OR_RETURN(const bool renewed, publish_renewals(client, renewals));
+  if (renewed) record(client, {"publish-certificates", "renewals of hosts' certificates"});
   return Report{Json{{"certs", directory.string()}},
                 fmt::format("etcd has every revocation and renewal of {}.\n", directory.string())};
 }

@@ -17,8 +17,7 @@ Notes::Notes(const std::filesystem::path& folder, Store& store, Security securit
       security_(std::move(security)) {
   std::ifstream names(hosts_file_);
   for (std::string name; names >> name;) hosts_.insert(name);
-  if (security_)
-    security_->offer_revocations(read_file(revocations_file_, Revocations::kMaxBytes).value_or(""));
+  if (security_) security_->read_revocations(revocations_file_);
 }
 
 Status Notes::open(const std::function<Result<MemberStart>()>& describe_start) {
@@ -52,10 +51,13 @@ bool Notes::has_hosts_to_give_back() {
 Status Notes::tend() {
   if (!security_) return ok();
   const Result<Snapshot> found = store_.glance({KeyRange::only(keys::revocations())});
-  if (!found.ok()) return ok();
-  security_->offer_revocations(found->value_of(keys::revocations()));
+  if (!found.ok()) return security_->check_lists();
+  const std::string in_etcd = found->value_of(keys::revocations());
+  security_->offer_revocations(in_etcd);
   const MutexLock lock(mutex_);
-  return keep_revocations();
+  if (in_etcd != whole_in_etcd_) revocations_kept_ = 0;  // It may be less.
+  RETURN_IF_ERROR(keep_revocations());
+  return security_->check_lists();
 }
 
 // The registry keeps the incarnation even of a host that is deleted.
@@ -79,19 +81,25 @@ Status Notes::keep_revocations() {
   const std::string pem = security_->revocations().pem;
   const Status saved = replace_file(revocations_file_, pem, 0600);
   const KeyRange key = KeyRange::only(keys::revocations());
+  std::string whole;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before,
                      store_.glance({key, KeyRange::only(keys::generation())}));
     Keyring sum(*security_->credentials());
     sum.offer_revocations(before.value_of(key.begin));
-    if (!sum.offer_revocations(pem)) return true;
+    if (!sum.offer_revocations(pem)) {
+      whole = before.value_of(key.begin);
+      return true;
+    }
+    whole = sum.revocations().pem;
     // A store that has yet to be opened would no longer pass for an empty one.
     if (!before.has(keys::generation()))
       return error(Code::kUnavailable, "the noted revocations wait for the registry's first call");
     spdlog::info("giving etcd revocations that it lacks");
     return try_write(store_, {.conditions = {Condition::not_written_since(key, before.revision)},
-                              .writes = {{key.begin, sum.revocations().pem}}});
+                              .writes = {{key.begin, whole}}});
   }));
+  whole_in_etcd_ = whole;
   if (saved.ok()) revocations_kept_ = count;
   return saved;
 }

@@ -39,6 +39,7 @@ class Notes {
 
   Mutex mutex_;
   std::set<std::string> hosts_ GUARDED_BY(mutex_);
+  std::string whole_in_etcd_ GUARDED_BY(mutex_);  // Its list, when that last lacked nothing.
   size_t revocations_kept_ GUARDED_BY(mutex_) = 0;
 };
 

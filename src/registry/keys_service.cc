@@ -55,6 +55,11 @@ Result<Store::Reply> transact_as(Store& store, const Caller& caller,
   return store.transact(transaction);
 }
 
+bool writes_revocations(const Transaction& transaction) {
+  return std::ranges::count(transaction.writes, keys::revocations(), &Write::key) > 0 ||
+         std::ranges::any_of(transaction.parts, writes_revocations);
+}
+
 class KeysService final : public store::Keys::Service {
  public:
   KeysService(RegistryServer& server, MemberHooks hooks)
@@ -66,7 +71,15 @@ class KeysService final : public store::Keys::Service {
       ASSIGN_OR_RETURN(const Caller caller, server_.admit_after_roll_call());
       // Another member has answered, or the caller has given up.
       if (context->IsCancelled()) return absl::CancelledError();
-      ASSIGN_OR_RETURN(Store::Reply result, transact_as(store_, caller, from_wire(*request)));
+      Transaction transaction = from_wire(*request);
+      if (writes_revocations(transaction)) {
+        // A caller who is revoked while this is under way must not undo that.
+        const KeyRange list = KeyRange::only(keys::revocations());
+        ASSIGN_OR_RETURN(const Snapshot before, store_.glance({list}));
+        RETURN_IF_ERROR(server_.admit().status());
+        transaction.conditions.push_back(Condition::not_written_since(list, before.revision));
+      }
+      ASSIGN_OR_RETURN(Store::Reply result, transact_as(store_, caller, transaction));
       *reply = to_wire(std::move(result));
       return ok();
     }());

@@ -102,9 +102,7 @@ class ApiServer::Gate {
       if (parsed_.size() >= kMostParsed) parsed_.clear();
       known = parsed_.emplace(pem, std::make_shared<Certificate>(*Certificate::parse(pem))).first;
     }
-    if (const Status valid = known->second->check_dates(); !valid.ok())
-      return Status(Code::kPermissionDenied, valid.message());
-    RETURN_IF_ERROR(keyring->check_unrevoked(*known->second));
+    RETURN_IF_ERROR(keyring->admit(*known->second));
     return known->second;
   }
 

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
+#include <cstdio>
 
 #include "base/file.h"
+#include "base/folder_sync.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/socket.h"
@@ -16,122 +17,54 @@ namespace {
 namespace fs = std::filesystem;
 using Role = Principal::Role;
 
-constexpr const char* kFirstOperator = "operator";
-constexpr const char* kLedgers = "issued";
-
-bool is_there(const fs::path& path) {
-  std::error_code unknown;
-  return fs::exists(path, unknown);
-}
-
-std::string stem_of(const Principal& holder) {
-  return fmt::format("{}-{}", name_of(holder.role), holder.name);
-}
-
-IdentityFiles files_of(const fs::path& directory, const Principal& holder) {
-  if (holder.role == Role::kHost) return IdentityFiles::of_host(directory, holder.name);
-  if (holder.role == Role::kEtcd) return IdentityFiles::of_etcd(directory);
-  const bool first = holder == Principal{Role::kOperator, kFirstOperator};
-  return IdentityFiles::of_operator(first ? directory : directory / stem_of(holder));
-}
-
-fs::path ledger_of(const fs::path& directory, const Principal& holder) {
-  return directory / kLedgers / stem_of(holder);
-}
+// Only other programs need them, since Caravan goes by lineages. Each renewal adds one.
+constexpr size_t kMostSerials = 2048;
 
 Result<Identity> read_authority(const fs::path& directory) {
   Result<Identity> authority = read_identity(IdentityFiles::of_authority(directory));
   if (authority.ok()) return authority;
-  return invalid("{}; certificates are issued in the folder that `caravan certs init` made",
-                 message_of(authority.status()));
+  return error(authority.status().code(),
+               "{}; certificates are issued in the folder that `caravan certs init` made",
+               message_of(authority.status()));
 }
 
-Result<Revocations> read_revocations(const fs::path& directory, const X509& authority) {
-  const fs::path file = revocations_file(directory);
-  if (!is_there(file)) return Revocations();
-  ASSIGN_OR_RETURN(const std::string pem, read_file(file, Revocations::kMaxBytes));
-  Result<Revocations> list = Revocations::parse(pem, authority);
-  return list.ok() ? list : invalid("{}: {}", file.string(), message_of(list.status()));
+void remove_if_possible(const fs::path& file) {
+  std::error_code ignored;
+  fs::remove(file, ignored);
+}
+
+// Release 0.1.0 listed serial numbers without limit. Those that the fleet has are `kept`, or its
+// hosts would have to keep that list beside this one.
+Status drop_needless_serials(const fs::path& directory, Revocations& list,
+                             const Revocations& kept) {
+  ASSIGN_OR_RETURN(const auto serials, serials_in(directory));
+  for (const auto& [holder, of_holder] : serials) {
+    for (const std::string& serial : of_holder) {
+      if (!kept.serials.contains(serial) &&
+          list.lineages.contains(lineage_of(holder, generation_of(serial))))
+        list.serials.erase(serial);
+    }
+  }
+  return ok();
 }
 
 // Whoever writes the list, or signs a certificate on the strength of it, holds the folder's lock
 // from before it reads the list.
-Result<Revocations> write_revocations(const fs::path& directory,
-                                      const std::set<std::string>& entries,
-                                      const Revocations::Dates& earlier) {
+Result<Revocations> write_revocations(const fs::path& directory, Revocations list,
+                                      const Revocations& fleets = {}) {
   ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
-  const Revocations list = Revocations::sign(entries, authority, earlier);
+  list.sign(authority);
+  if (list.pem.size() > Revocations::kMaxBytes) {
+    RETURN_IF_ERROR(drop_needless_serials(directory, list, fleets));
+    list.sign(authority);
+  }
+  if (list.pem.size() > Revocations::kMaxBytes) {
+    return error(Code::kResourceExhausted,
+                 "a list of {} revocations is more than a fleet can take; make a new authority",
+                 list.lineages.size());
+  }
   RETURN_IF_ERROR(replace_file(revocations_file(directory), list.pem, 0644));
   return list;
-}
-
-Result<Revocations> read_revocations(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
-                   read_certificate(IdentityFiles::of_authority(directory).certificate));
-  return read_revocations(directory, *authority);
-}
-
-// Of every certificate that the folder knows of. It goes by the names in the ledger, whose files
-// were empty in earlier releases.
-Result<std::map<Principal, std::set<std::string>>> serials_in(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
-  std::map<Principal, std::set<std::string>> serials;
-  for (const Issued& issued : latest) serials[issued.holder].insert(issued.serial);
-  std::error_code missing;
-  for (const fs::path& ledger : fs::directory_iterator(directory / kLedgers, missing)) {
-    const std::string stem = ledger.filename();
-    for (const Role role : {Role::kOperator, Role::kViewer, Role::kHost}) {
-      const Principal holder{role, stem.substr(stem.find('-') + 1)};
-      if (stem != stem_of(holder)) continue;
-      for (const fs::path& entry : fs::directory_iterator(ledger, missing)) {
-        if (from_hex(entry.filename())) serials[holder].insert(entry.filename());
-      }
-    }
-  }
-  return serials;
-}
-
-Result<Issued> to_issued(const X509& certificate, const fs::path& file) {
-  std::string pem = to_pem(certificate);
-  ASSIGN_OR_RETURN(const Certificate parsed, Certificate::parse(pem));
-  return Issued{parsed, file, std::move(pem)};
-}
-
-// A stray file must not be renewed into a certificate of ours.
-std::optional<Issued> read_issued(const fs::path& file, X509& authority,
-                                  const Revocations& revoked) {
-  const Result<OpenSsl<X509>> found = read_certificate(file);
-  if (!found.ok() || !signed_by(&authority, found->get())) return std::nullopt;
-  Result<Issued> issued = to_issued(**found, file);
-  if (!issued.ok()) return std::nullopt;
-  issued->revoked = revoked.covers(*issued);
-  return *std::move(issued);
-}
-
-// Dates are in whole seconds, so a revoked certificate and its successor may have the same.
-std::optional<Issued> latest_in(const fs::path& ledger, X509& authority,
-                                const Revocations& revoked) {
-  const auto order = [](const Issued& one) { return std::pair(!one.revoked, one.issued_unix_ms); };
-  std::optional<Issued> latest;
-  std::error_code missing;
-  for (const fs::path& entry : fs::directory_iterator(ledger, missing)) {
-    std::optional<Issued> issued = read_issued(entry, authority, revoked);
-    if (issued && (!latest || order(*issued) > order(*latest))) latest = std::move(issued);
-  }
-  return latest;
-}
-
-bool is_renewal(const fs::path& directory, const Issued& issued) {
-  const OpenSsl<X509> certificate = parse_certificate(issued.pem);
-  std::error_code missing;
-  for (const fs::path& entry :
-       fs::directory_iterator(ledger_of(directory, issued.holder), missing)) {
-    const Result<OpenSsl<X509>> other = read_certificate(entry);
-    if (other.ok() && entry.filename() != issued.serial &&
-        EVP_PKEY_eq(X509_get0_pubkey(other->get()), X509_get0_pubkey(certificate.get())) == 1)
-      return true;
-  }
-  return false;
 }
 
 Status enter_in_ledger(const fs::path& directory, const Issued& issued) {
@@ -140,86 +73,88 @@ Status enter_in_ledger(const fs::path& directory, const Issued& issued) {
   return replace_file(ledger / issued.serial, issued.pem, 0644);
 }
 
-// The ledger comes first, so that there is never a certificate that cannot be revoked.
+// The certificate's own file comes last, since that puts it in force. One that does not get there
+// leaves the ledger again, or it would be renewed in place of the one that its holder has.
 Result<Issued> file_away(const fs::path& directory, const Identity& authority,
                          const X509& certificate, const fs::path& file) {
-  ASSIGN_OR_RETURN(Issued issued, to_issued(certificate, file));
-  RETURN_IF_ERROR(enter_in_ledger(directory, issued));
+  ASSIGN_OR_RETURN(Issued issued, Issued::of(certificate, file));
   RETURN_IF_ERROR(make_folder(file.parent_path()));
-  RETURN_IF_ERROR(replace_file(file, issued.pem, 0644));
-  if (issued.holder.is_person()) {
-    const fs::path beside = IdentityFiles::of_authority(file.parent_path()).certificate;
+  const fs::path beside = IdentityFiles::of_authority(file.parent_path()).certificate;
+  if (issued.holder.is_person() && beside != IdentityFiles::of_authority(directory).certificate)
     RETURN_IF_ERROR(replace_file(beside, to_pem(*authority.certificate), 0644));
+  Status filed = enter_in_ledger(directory, issued);
+  if (filed.ok()) filed = replace_file(file, issued.pem, 0644);
+  if (filed.ok()) return issued;
+  remove_if_possible(ledger_of(directory, issued.holder) / issued.serial);
+  return filed;
+}
+
+// Ends a change of key, this command's or an interrupted one's, as the certificate has decided it.
+Status settle_key(const IdentityFiles& files) {
+  const Status matches = read_identity({files.certificate, files.next_key()}).status();
+  if (!matches.ok()) {
+    if (errno_of(matches) != 0 && errno_of(matches) != ENOENT) return matches;
+    remove_if_possible(files.next_key());
+    return ok();
   }
-  return issued;
+  if (std::rename(files.next_key().c_str(), files.key.c_str()) == 0)
+    return sync_folder_of(files.key);
+  return os_error("cannot move the new key {} into its place", files.next_key().string());
+}
+
+Result<Issued> issue_under_lock(const fs::path& directory, const Identity& authority,
+                                Profile profile) {
+  ASSIGN_OR_RETURN(const Revocations revoked, revocations_in(directory));
+  profile.generation = revoked.generation_for(profile.holder);
+  profile.key_made_unix_s = std::max(unix_ms() / 1000, revoked.cutoff_for(profile.holder) + 1);
+  const Identity made = make_identity(profile, &authority);
+  const IdentityFiles files = files_of(directory, profile.holder);
+  RETURN_IF_ERROR(make_folder(files.key.parent_path()));
+  RETURN_IF_ERROR(settle_key(files));
+  RETURN_IF_ERROR(replace_file(files.next_key(), to_pem(*made.key), 0600));
+  Result<Issued> issued = file_away(directory, authority, *made.certificate, files.certificate);
+  const Status settled = settle_key(files);
+  return issued.ok() && !settled.ok() ? settled : issued;
 }
 
 Result<Issued> issue(const fs::path& directory, const Principal& holder,
                      const std::string& alternative_names, Life life) {
   ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
   ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
-  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory, *authority.certificate));
-  const Identity made =
-      make_identity({holder, alternative_names, life.value_or(usual_life(holder.role)),
-                     revoked.generation_for(holder)},
-                    &authority);
-  const IdentityFiles files = files_of(directory, holder);
-  RETURN_IF_ERROR(make_folder(files.key.parent_path()));
-  RETURN_IF_ERROR(replace_file(files.key, to_pem(*made.key), 0600));
-  return file_away(directory, authority, *made.certificate, files.certificate);
+  return issue_under_lock(directory, authority,
+                          {holder, alternative_names, life.value_or(usual_life(holder.role))});
+}
+
+Status found_authority(const fs::path& directory) {
+  // A name of its own, so that one cluster's authority is never mistaken for another's.
+  const Principal self{Role::kAuthority, fmt::format("Caravan {:016x}", fresh_seed())};
+  const Identity authority = make_identity({self, "", usual_life(self.role)}, nullptr);
+  const auto files = IdentityFiles::of_authority(directory);
+  RETURN_IF_ERROR(replace_file(files.key, to_pem(*authority.key), 0600));
+  RETURN_IF_ERROR(replace_file(files.certificate, to_pem(*authority.certificate), 0644));
+  RETURN_IF_ERROR(write_revocations(directory, {}).status());
+  const Principal first{Role::kOperator, kFirstOperator};
+  return issue_under_lock(directory, authority, {first, "", usual_life(first.role)}).status();
 }
 
 }  // namespace
 
 Status init_authority(const fs::path& directory) {
-  const auto authority_files = IdentityFiles::of_authority(directory);
-  const auto operator_files = IdentityFiles::of_operator(directory);
-  for (const fs::path& path : {authority_files.certificate, authority_files.key,
-                               operator_files.certificate, operator_files.key}) {
-    if (is_there(path)) {
-      return error(Code::kAlreadyExists,
-                   "{} exists, and a new authority would disown every certificate of the old one; "
-                   "choose another folder",
-                   path.string());
-    }
-  }
   RETURN_IF_ERROR(make_folder(directory));
-
-  // A name of its own, so that one cluster's authority is never mistaken for another's.
-  const Principal self{Role::kAuthority, fmt::format("Caravan {:016x}", fresh_seed())};
-  const Identity authority = make_identity({self, "", usual_life(self.role)}, nullptr);
-  RETURN_IF_ERROR(replace_file(authority_files.key, to_pem(*authority.key), 0600));
-  RETURN_IF_ERROR(replace_file(authority_files.certificate, to_pem(*authority.certificate), 0644));
-  RETURN_IF_ERROR(
-      replace_file(revocations_file(directory), Revocations::sign({}, authority).pem, 0644));
-  return issue_certificate(directory, {Role::kOperator, kFirstOperator}).status();
-}
-
-Result<std::vector<Issued>> certificates_in(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
-                   read_certificate(IdentityFiles::of_authority(directory).certificate));
-  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory, *authority));
-  std::vector<Issued> all;
-  std::set<fs::path> ledgers_seen;
-  std::error_code missing;
-  for (const fs::path& entry : fs::directory_iterator(directory, missing)) {
-    const bool is_folder = fs::is_directory(entry, missing);
-    const fs::path file = is_folder ? IdentityFiles::of_operator(entry).certificate : entry;
-    if (file.extension() != ".crt") continue;
-    if (std::optional<Issued> issued = read_issued(file, *authority, revoked)) {
-      ledgers_seen.insert(ledger_of(directory, issued->holder));
-      all.push_back(*std::move(issued));
-    }
+  ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
+  ASSIGN_OR_RETURN(const std::vector<fs::path> there, list_folder(directory));
+  const auto authority = IdentityFiles::of_authority(directory);
+  const auto first = IdentityFiles::of_operator(directory);
+  const auto files = {authority.certificate, authority.key, first.certificate, first.key};
+  if (const auto* const file = std::ranges::find_first_of(files, there); file != files.end()) {
+    return error(Code::kAlreadyExists,
+                 "{} exists, and a new authority would disown every certificate of the old one; "
+                 "choose another folder",
+                 file->string());
   }
-  for (const fs::path& ledger : fs::directory_iterator(directory / kLedgers, missing)) {
-    if (ledgers_seen.contains(ledger)) continue;
-    if (std::optional<Issued> issued = latest_in(ledger, *authority, revoked)) {
-      issued->file = files_of(directory, issued->holder).certificate;
-      all.push_back(*std::move(issued));
-    }
-  }
-  std::ranges::sort(all, {}, &Issued::holder);
-  return all;
+  Status founded = found_authority(directory);
+  if (!founded.ok()) std::ranges::for_each(files, remove_if_possible);
+  return founded;
 }
 
 Result<Issued> issue_certificate(const fs::path& directory, const Principal& holder, Life life) {
@@ -243,75 +178,62 @@ Result<Issued> issue_etcd_certificate(const fs::path& directory,
 Result<Issued> renew_certificate(const fs::path& directory, const Issued& old, Life life) {
   ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
   ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
-  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory, *authority.certificate));
-  if (revoked.covers(old)) {
+  ASSIGN_OR_RETURN(const Revocations revoked, revocations_in(directory));
+  ASSIGN_OR_RETURN(const auto there, read_issued(old.file, *authority.certificate, revoked));
+  const Issued& latest = there && there->holder == old.holder ? *there : old;
+  if (revoked.covers(latest)) {
     return invalid("the certificate of {} has been revoked; `caravan certs issue` makes a new key",
                    describe(old.holder));
   }
-  RETURN_IF_ERROR(enter_in_ledger(directory, old));  // It may have been issued in another copy.
-  const OpenSsl<X509> certificate = parse_certificate(old.pem);
-  sign_for(life.value_or(std::min(old.life(), usual_life(old.holder.role))),
-           generation_of(old.serial), *certificate, *authority.key);
+  RETURN_IF_ERROR(enter_in_ledger(directory, latest));  // It may have been issued in another copy.
+  const OpenSsl<X509> certificate = parse_certificate(latest.pem);
+  sign_for({.life = life.value_or(std::min(latest.life(), usual_life(old.holder.role))),
+            .generation = generation_of(latest.serial),
+            .key_made_unix_s = latest.key_made_unix_s},
+           *certificate, *authority.key);
   return file_away(directory, authority, *certificate, old.file);
 }
 
-// etcd and earlier releases know nothing of lineages, so the serial numbers are listed as well.
-Status revoke_certificates(const fs::path& directory, const std::set<Principal>& holders) {
+Status revoke_certificates(const fs::path& directory, const std::set<Principal>& holders,
+                           const std::set<std::string>& hosts) {
   ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
   ASSIGN_OR_RETURN(auto serials, serials_in(directory));
-  ASSIGN_OR_RETURN(const Revocations before, read_revocations(directory));
-  std::set<std::string> entries = before.entries();
+  ASSIGN_OR_RETURN(Revocations list, revocations_in(directory));
   for (const Principal& holder : holders) {
-    if (!serials.contains(holder)) {
-      return error(Code::kNotFound, "{} has issued no certificate to {}; see `caravan certs list`",
+    uint32_t generation = list.generation_for(holder);
+    if (!serials.contains(holder) && generation == 0 &&
+        !(holder.role == Role::kHost && hosts.contains(holder.name))) {
+      return error(Code::kNotFound,
+                   "{} has issued no certificate to {}; see `caravan certs list`. If another copy "
+                   "of the folder has, issue one here too, and then this revokes both",
                    directory.string(), describe(holder));
     }
-    std::set<uint32_t> generations{before.generation_for(holder)};
-    for (const std::string& serial : serials.at(holder)) {
-      entries.insert(serial);
-      generations.insert(generation_of(serial));
+    for (const std::string& serial : serials[holder]) {
+      if (list.serials.size() < kMostSerials) list.serials.emplace(serial, unix_ms() / 1000);
+      generation = std::max(generation, generation_of(serial));
     }
-    for (const uint32_t generation : generations) entries.insert(lineage_of(holder, generation));
+    list.revoke(holder, generation);
   }
-  return write_revocations(directory, entries, before.dates).status();
-}
-
-Result<std::map<Principal, bool>> holders_in(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const auto serials, serials_in(directory));
-  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory));
-  std::map<Principal, bool> holders;
-  for (const auto& of_one : serials) {
-    const Principal& holder = of_one.first;
-    holders[holder] = std::ranges::all_of(of_one.second, [&](const std::string& serial) {
-      return revoked.covers(
-          {.serial = serial, .lineage = lineage_of(holder, generation_of(serial))});
-    });
-  }
-  return holders;
-}
-
-Result<std::vector<Issued>> renewals_in(const fs::path& directory) {
-  ASSIGN_OR_RETURN(std::vector<Issued> latest, certificates_in(directory));
-  std::erase_if(latest, [&](const Issued& issued) {
-    return issued.holder.role != Role::kHost || issued.revoked || !is_renewal(directory, issued);
-  });
-  return latest;
+  return write_revocations(directory, list).status();
 }
 
 Result<Revocations> merge_revocations(const fs::path& directory, std::string_view other_pem) {
   ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
                    read_certificate(IdentityFiles::of_authority(directory).certificate));
   ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
-  ASSIGN_OR_RETURN(const Revocations ours, read_revocations(directory, *authority));
-  const Revocations theirs = Revocations::parse(other_pem, *authority).value_or(Revocations());
-  if (ours.includes(theirs)) return ours;
-  if (!theirs.includes(ours)) {
-    Revocations both = ours;
-    both.add(theirs);
-    return write_revocations(directory, both.entries(), both.dates);
+  ASSIGN_OR_RETURN(Revocations ours, revocations_in(directory));
+  const std::vector<Result<Revocations>> lists = Revocations::parse_each(other_pem, *authority);
+  Revocations theirs;
+  for (const Result<Revocations>& list : lists) {
+    if (list.ok()) theirs.add(*list);
   }
-  RETURN_IF_ERROR(replace_file(revocations_file(directory), theirs.pem, 0644));
-  return theirs;
+  if (ours.includes(theirs) && ours.pem.size() <= Revocations::kMaxBytes) return ours;
+  if (lists.size() == 1 && theirs.includes(ours)) {  // This needs no key.
+    RETURN_IF_ERROR(replace_file(revocations_file(directory), lists.front()->pem, 0644));
+    return lists.front();
+  }
+  ours.add(theirs);
+  return write_revocations(directory, ours, theirs);
 }
 
 }  // namespace caravan

@@ -4,7 +4,6 @@
 //
 //   ca.crt  ca.key                 the authority
 //   ca.crl                         the list of what it has revoked
-//   published.crl                  an earlier list, while etcd has yet to be told of the latest
 //   operator.crt  operator.key     for the command line
 //   operator-NAME/  viewer-NAME/   a folder for one person, with ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
@@ -14,15 +13,14 @@
 // Each holder needs only ca.crt and its own pair. Only issuing, renewing and revoking need ca.key.
 
 #include <filesystem>
-#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/status.h"
 #include "security/credentials.h"
+#include "security/ledger.h"
 
 namespace caravan {
 
@@ -30,21 +28,11 @@ namespace caravan {
 // overwrite any of them.
 Status init_authority(const std::filesystem::path& directory);
 
-// A holder's latest certificate.
-struct Issued : Certificate {
-  std::filesystem::path file;
-  std::string pem;
-  bool revoked = false;
-};
-
-// By role, and then by name. A holder who has taken their files away is known from the ledger, and
-// `file` is then where a renewal would go.
-Result<std::vector<Issued>> certificates_in(const std::filesystem::path& directory);
-
 // How long a new certificate lasts. Empty is what is usual for its role.
 using Life = std::optional<Duration>;
 
-// These make a new key, and replace an earlier pair, which stays valid. `addresses` are the IP
+// These make a new key, and replace an earlier pair, which stays valid. A failure leaves
+// that pair in place. `addresses` are the IP
 // addresses and DNS names that appear in etcd's URLs.
 Result<Issued> issue_certificate(const std::filesystem::path& directory, const Principal& holder,
                                  Life life = {});
@@ -52,18 +40,17 @@ Result<Issued> issue_etcd_certificate(const std::filesystem::path& directory,
                                       std::span<const std::string> addresses, Life life = {});
 
 // The same key, for another term. A life that was shorter than usual stays so. Nothing secret is
-// made, so the result can travel by any way.
+// made, so the result can travel by any way. If `old` has been replaced since it was read, this
+// renews its successor.
 Result<Issued> renew_certificate(const std::filesystem::path& directory, const Issued& old,
                                  Life life = {});
 
 // Revokes every certificate that these have been given so far, and any renewal of one, whichever
-// copy of the folder made it. NOT_FOUND if one has had none from this copy.
+// copy of the folder made it. NOT_FOUND for a name that is neither known to the folder nor one of
+// the fleet's `hosts`.
 Status revoke_certificates(const std::filesystem::path& directory,
-                           const std::set<Principal>& holders);
-// All whom the folder has ever given a certificate, and whether each of those has been revoked.
-Result<std::map<Principal, bool>> holders_in(const std::filesystem::path& directory);
-// The hosts' latest certificates that renew an earlier one, and have not been revoked.
-Result<std::vector<Issued>> renewals_in(const std::filesystem::path& directory);
+                           const std::set<Principal>& holders,
+                           const std::set<std::string>& hosts = {});
 // Adds to the folder's list whatever another copy of the folder has revoked, and gives the result.
 // Text that the authority did not sign adds nothing.
 Result<Revocations> merge_revocations(const std::filesystem::path& directory,

@@ -33,10 +33,10 @@ std::string subject_field(const X509& certificate, int nid) {
           static_cast<size_t>(ASN1_STRING_length(value))};
 }
 
-Result<int64_t> to_unix_ms(const ASN1_TIME* time) {
-  std::tm parts{};
-  if (ASN1_TIME_to_tm(time, &parts) != 1) return invalid("it has dates that cannot be read");
-  return ::timegm(&parts) * 1000;
+Result<int64_t> when_key_was_made(const X509& certificate) {
+  const OpenSsl<PKEY_USAGE_PERIOD> period(static_cast<PKEY_USAGE_PERIOD*>(
+      X509_get_ext_d2i(&certificate, NID_private_key_usage_period, nullptr, nullptr)));
+  return to_unix_s(period ? period->notBefore : nullptr);
 }
 
 }  // namespace
@@ -99,15 +99,17 @@ Result<Certificate> Certificate::parse(std::string_view pem) {
   const std::string name = common_name.substr(0, common_name.find('#'));
   if (role == kRoleNames.end() || name.empty())
     return invalid("it does not give its holder's role and name");
-  ASSIGN_OR_RETURN(const int64_t start, to_unix_ms(X509_get0_notBefore(parsed.get())));
-  ASSIGN_OR_RETURN(const int64_t end, to_unix_ms(X509_get0_notAfter(parsed.get())));
+  ASSIGN_OR_RETURN(const int64_t start, to_unix_s(X509_get0_notBefore(parsed.get())));
+  ASSIGN_OR_RETURN(const int64_t end, to_unix_s(X509_get0_notAfter(parsed.get())));
   const Principal holder{static_cast<Role>(role - kRoleNames.begin()), name};
   const std::string serial = to_hex(*X509_get0_serialNumber(parsed.get()));
+  const int64_t issued = start + kClockSkew / 1s;
   return Certificate{.holder = holder,
                      .serial = serial,
-                     .issued_unix_ms = start + kClockSkew / 1ms,
-                     .expires_unix_ms = end,
-                     .lineage = lineage_of(holder, generation_of(serial))};
+                     .issued_unix_ms = issued * 1000,
+                     .expires_unix_ms = end * 1000,
+                     .lineage = lineage_of(holder, generation_of(serial)),
+                     .key_made_unix_s = when_key_was_made(*parsed).value_or(issued)};
 }
 
 bool Certificate::due() const {

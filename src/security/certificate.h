@@ -62,6 +62,8 @@ struct Certificate {
   int64_t issued_unix_ms = 0;
   int64_t expires_unix_ms = 0;
   std::string lineage;  // See `lineage_of`.
+  // A renewal keeps it. Release 0.1.0 did not write it, and it is then when this one was issued.
+  int64_t key_made_unix_s = 0;
 };
 
 }  // namespace caravan

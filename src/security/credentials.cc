@@ -1,7 +1,5 @@
 #include "security/credentials.h"
 
-#include <absl/strings/str_split.h>
-
 #include "base/check.h"
 #include "base/file.h"
 #include "base/ids.h"
@@ -12,6 +10,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kSeeRenewal = "see `caravan certs renew --help`";
+constexpr const char* kMendList = "copy ca.crl there again, or run `caravan certs publish`";
 
 Certificate parse_checked(std::string_view pem) {
   const Result<Certificate> certificate = Certificate::parse(pem);
@@ -19,9 +18,8 @@ Certificate parse_checked(std::string_view pem) {
   return *certificate;
 }
 
-std::string text_of(const fs::path& path) {
-  return read_file(path, Revocations::kMaxBytes).value_or("");
-}
+// Only to see whether it has changed. One that cannot be read is left for `load` to explain.
+std::string text_of(const fs::path& path) { return read_file(path, kMaxPemBytes).value_or(""); }
 
 Result<Credentials> load(const fs::path& directory, const IdentityFiles& files) {
   const fs::path authority_path = IdentityFiles::of_authority(directory).certificate;
@@ -54,7 +52,7 @@ Result<Security> Keyring::open(const fs::path& directory, const IdentityFiles& f
   const auto keyring = std::make_shared<Keyring>(credentials);
   keyring->directory_ = directory;
   keyring->files_ = files;
-  keyring->offer_revocations(text_of(revocations_file(directory)));
+  keyring->read_revocations(revocations_file(directory));
   return keyring;
 }
 
@@ -113,15 +111,30 @@ Revocations Keyring::revocations() const {
 
 size_t Keyring::count_revocations() const {
   const MutexLock lock(mutex_);
-  return revocations_.serials.size() + revocations_.lineages.size();
+  return news_;
 }
 
 Result<Principal> Keyring::vet(std::string_view certificate_pem) const {
   const Result<Certificate> shown = Certificate::parse(certificate_pem);
-  const Status valid = shown.ok() ? shown->check_dates() : shown.status();
-  if (!valid.ok()) return error(Code::kPermissionDenied, "{}", message_of(valid));
-  RETURN_IF_ERROR(check_unrevoked(*shown));
+  if (!shown.ok()) return Status(Code::kPermissionDenied, shown.status().message());
+  RETURN_IF_ERROR(admit(*shown));
   return shown->holder;
+}
+
+Status Keyring::admit(const Certificate& certificate) const {
+  if (const Status valid = certificate.check_dates(); !valid.ok())
+    return {Code::kPermissionDenied, valid.message()};
+  RETURN_IF_ERROR(check_unrevoked(certificate));
+  // Members and commands ask etcd for its list before they do anything else.
+  if (holder_.role != Principal::Role::kHost || certificate.holder.role == Principal::Role::kEtcd)
+    return ok();
+  const MutexLock lock(mutex_);
+  for (const auto& [file, why] : unusable_lists_) {
+    if (has_list_ || absl::IsPermissionDenied(why)) continue;
+    return error(Code::kPermissionDenied, "{} admits nobody until it knows who is revoked: {}; {}",
+                 describe(holder_), message_of(why), kMendList);
+  }
+  return ok();
 }
 
 Status Keyring::check_unrevoked(const Certificate& certificate) const {
@@ -143,9 +156,18 @@ std::vector<std::string> Keyring::warnings() const {
     if (const std::string warning = certificate.warning(); !warning.empty())
       warnings.push_back(fmt::format("{}; {}", warning, kSeeRenewal));
   }
+  if (const Status lists = check_lists(); !lists.ok()) warnings.push_back(message_of(lists));
   const MutexLock lock(mutex_);
   if (revocations_.covers(all.front())) warnings.push_back(message_of(revoked(holder_)));
   return warnings;
+}
+
+Status Keyring::check_lists() const {
+  const MutexLock lock(mutex_);
+  if (unusable_lists_.empty()) return ok();
+  const Status& why = unusable_lists_.begin()->second;
+  return invalid("{} may not know all who are revoked: {}; copy ca.crl there again",
+                 describe(holder_), message_of(why));
 }
 
 void Keyring::note_etcd(std::string_view certificate_pem) {
@@ -158,58 +180,108 @@ void Keyring::note_etcd(std::string_view certificate_pem) {
 
 Status Keyring::reload() {
   if (directory_.empty()) return ok();
-  const std::string list = text_of(revocations_file(directory_));
-  const std::string text = text_of(IdentityFiles::of_authority(directory_).certificate) +
-                           text_of(files_.certificate) + text_of(files_.key) + list;
-  if (const MutexLock lock(mutex_); text == files_taken_) return ok();
+  Status reloaded = reload_identity();
+  std::set<fs::path> files = {revocations_file(directory_)};
+  {
+    const MutexLock lock(mutex_);
+    for (const auto& [file, why] : unusable_lists_) files.insert(file);
+  }
+  for (const fs::path& file : files) read_revocations(file);
+  return reloaded;
+}
 
-  offer_revocations(list);
+Status Keyring::reload_identity() {
+  const std::string text = text_of(IdentityFiles::of_authority(directory_).certificate) +
+                           text_of(files_.certificate) + text_of(files_.key);
+  if (const MutexLock lock(mutex_);
+      text == files_taken_ && own_and_authority_.front().check_dates().ok())
+    return ok();
+
   ASSIGN_OR_RETURN(const Credentials found, load(directory_, files_));
   const Certificate certificate = parse_checked(found.certificate);
+  const Certificate authority = parse_checked(found.authority);
   if (certificate.holder != holder_) return belongs_to(files_, certificate.holder);
 
   const MutexLock lock(mutex_);
   const std::shared_ptr<const Credentials> before = credentials_;
-  if (found.key != before->key) RETURN_IF_ERROR(certificate.check_dates());
+  const bool new_authority = authority.holder != own_and_authority_.back().holder;
+  if (found.authority != before->authority) RETURN_IF_ERROR(authority.check_dates());
+  // One of the same key that has expired is usual, since renewals come by another way.
+  if (found.certificate != before->certificate &&
+      (found.key != before->key || !certificate.expired()))
+    RETURN_IF_ERROR(certificate.check_dates());
+  if (found.key != before->key && !new_authority && revocations_.covers(certificate))
+    return invalid("{} has been revoked; issue another, after `caravan certs publish`",
+                   files_.certificate.string());
+  if (new_authority) {
+    lists_.clear();
+    revocations_ = {};
+    list_taken_.clear();
+  }
   take(found);
-  take_if_later(before->certificate);  // It may be a renewal that came by another way.
+  take_if_better(before->certificate);
   if (*credentials_ == *before) credentials_ = before;
   files_taken_ = text;
   return ok();
 }
 
+void Keyring::read_revocations(const fs::path& file) {
+  const Result<std::optional<std::string>> text = Revocations::read(file);
+  Status usable = text.ok() ? ok() : invalid("{}", message_of(text.status()));
+  if (const std::optional<std::string> pem = text.value_or(std::nullopt)) {
+    if (const Status whole = take_lists(*pem); !whole.ok())
+      usable = error(whole.code(), "{}: {}", file.string(), message_of(whole));
+  }
+  const MutexLock lock(mutex_);
+  // The process's own copy may be from before the fleet had a new authority.
+  if (usable.ok() || (absl::IsPermissionDenied(usable) && file != revocations_file(directory_))) {
+    unusable_lists_.erase(file);
+  } else {
+    unusable_lists_[file] = usable;
+  }
+}
+
 bool Keyring::offer_revocations(std::string_view pem) {
-  constexpr int kMostLists = 64;  // Each costs the check of a signature.
-  constexpr const char* kBegin = "-----BEGIN";
-  if (const MutexLock lock(mutex_); pem.empty() || pem == revocations_.pem) return false;
-  const OpenSsl<X509> authority = parse_certificate(credentials()->authority);
-  const std::vector<std::string> texts =
-      absl::StrSplit(std::string(pem), absl::MaxSplits(kBegin, kMostLists));
-  bool news = false;
-  for (const std::string& text : texts) {
-    const Result<Revocations> offered = Revocations::parse(kBegin + text, *authority);
-    const MutexLock lock(mutex_);
-    if (!offered.ok() || revocations_.includes(*offered)) continue;
+  const size_t before = count_revocations();
+  if (!pem.empty()) take_lists(pem).IgnoreError();
+  return count_revocations() != before;
+}
+
+Status Keyring::take_lists(std::string_view pem) {
+  if (const MutexLock lock(mutex_); !pem.empty() && (pem == revocations_.pem || pem == list_taken_))
+    return ok();
+  const std::vector<Result<Revocations>> lists =
+      Revocations::parse_each(pem, *parse_certificate(credentials()->authority));
+  const MutexLock lock(mutex_);
+  Status whole;
+  for (const Result<Revocations>& offered : lists) {
+    whole.Update(offered.status());
+    if (!offered.ok()) continue;
+    has_list_ = true;
+    const bool news = !revocations_.includes(*offered);
+    if (!news && (lists_.size() < 2 || !offered->includes(revocations_))) continue;
     std::erase_if(lists_, [&](const Revocations& list) { return offered->includes(list); });
     lists_.push_back(*offered);
     revocations_.add(*offered);
     revocations_.pem.clear();
     for (const Revocations& list : lists_) revocations_.pem += list.pem;
-    news = true;
+    if (news) ++news_;
   }
-  return news;
+  if (whole.ok()) list_taken_ = pem;
+  return whole;
 }
 
 bool Keyring::offer_certificate(std::string_view pem) {
   const MutexLock lock(mutex_);
-  return take_if_later(pem);
+  return take_if_better(pem);
 }
 
-bool Keyring::take_if_later(std::string_view certificate_pem) {
+bool Keyring::take_if_better(std::string_view certificate_pem) {
   if (certificate_pem.empty() || certificate_pem == credentials_->certificate) return false;
   const Result<Certificate> offered = Certificate::parse(certificate_pem);
-  if (!offered.ok() || offered->holder != holder_ ||
-      offered->expires_unix_ms <= own_and_authority_.front().expires_unix_ms) {
+  const Certificate& own = own_and_authority_.front();
+  if (!offered.ok() || offered->holder != holder_ || !offered->check_dates().ok() ||
+      (own.check_dates().ok() && offered->expires_unix_ms <= own.expires_unix_ms)) {
     return false;
   }
   const OpenSsl<X509> certificate = parse_certificate(certificate_pem);

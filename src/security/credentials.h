@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -49,8 +50,10 @@ class Keyring {
   size_t count_revocations() const;  // It is cheap, and grows with each that is news.
 
   // Who shows this certificate, whose signature TLS has checked. PERMISSION_DENIED if it has been
-  // revoked, or has expired, as it may have since the handshake.
+  // revoked, or has expired, as it may have since the handshake. A host that cannot read a list of
+  // revocations, and has had no other, refuses all but the members.
   Result<Principal> vet(std::string_view certificate_pem) const;
+  Status admit(const Certificate& certificate) const;  // The same, and cheap.
   // For a call or a connection that is under way, which may outlive its certificate's term but not
   // a revocation. It is cheap.
   Status check_unrevoked(const Certificate& certificate) const;
@@ -58,13 +61,18 @@ class Keyring {
   std::vector<Certificate> certificates() const;
   // What is wrong with those, or soon will be, and what to do.
   std::vector<std::string> warnings() const;
+  Status check_lists() const;  // Fails while a file of revocations cannot be used.
   void note_etcd(std::string_view certificate_pem);
 
   // Takes up files that have changed. After a failure it goes on with what it had.
   Status reload();
+  // For the process's own copy of `revocations`. If it cannot be used, `reload` tries again.
+  void read_revocations(const std::filesystem::path& file);
+  // Takes each list in the text that the authority has signed, and fails unless that is all of it.
+  Status take_lists(std::string_view pem);
   // These believe only the authority's signature, so the text may come from anywhere. They say
-  // whether it was news: a list with a new entry, or a certificate for the same key that lasts
-  // longer.
+  // whether it was news: a list with a new entry, or a certificate for the same key that is
+  // valid now, and lasts longer than one that is.
   bool offer_revocations(std::string_view pem);
   bool offer_certificate(std::string_view pem);
 
@@ -72,7 +80,8 @@ class Keyring {
   static Result<std::shared_ptr<Keyring>> open(const std::filesystem::path& directory,
                                                const IdentityFiles& files);
   void take(Credentials credentials) REQUIRES(mutex_);
-  bool take_if_later(std::string_view certificate_pem) REQUIRES(mutex_);
+  Status reload_identity();
+  bool take_if_better(std::string_view certificate_pem) REQUIRES(mutex_);
 
   const Principal holder_;
   std::filesystem::path directory_;
@@ -83,6 +92,10 @@ class Keyring {
   std::vector<Certificate> own_and_authority_ GUARDED_BY(mutex_);
   std::vector<Revocations> lists_ GUARDED_BY(mutex_);  // None of them includes another.
   Revocations revocations_ GUARDED_BY(mutex_);         // Their sum.
+  size_t news_ GUARDED_BY(mutex_) = 0;
+  bool has_list_ GUARDED_BY(mutex_) = false;  // An empty one counts.
+  std::map<std::filesystem::path, Status> unusable_lists_ GUARDED_BY(mutex_);
+  std::string list_taken_ GUARDED_BY(mutex_);
   std::string etcd_pem_ GUARDED_BY(mutex_);
   std::optional<Certificate> etcd_ GUARDED_BY(mutex_);
   std::string files_taken_

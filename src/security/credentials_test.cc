@@ -1,7 +1,10 @@
 #include "security/credentials.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <fstream>
 
+#include "base/file.h"
 #include "security/testing.h"
 #include "security/x509.h"
 
@@ -27,6 +30,16 @@ class CredentialsTest : public testing::Test {
   Issued latest(const Principal& holder) const {
     const std::vector<Issued> all = must(certificates_in(folder_));
     return *std::ranges::find(all, holder, &Issued::holder);
+  }
+
+  // As a machine whose clock is two days ahead renews it.
+  std::string renewed_too_early(const Issued& issued) const {
+    const Identity authority = must(read_identity(IdentityFiles::of_authority(folder_)));
+    const OpenSsl<X509> certificate = parse_certificate(issued.pem);
+    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 24h / 1s);
+    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), (issued.life() + 48h) / 1s);
+    X509_sign(certificate.get(), authority.key.get(), EVP_sha256());
+    return to_pem(*certificate);
   }
 
   TestAuthority authority_;
@@ -175,7 +188,100 @@ TEST_F(CredentialsTest, ARevocationCoversEarlierCertificatesAndCannotBeUndoneOrF
 
   const TestAuthority forger;
   const Identity forgers_key = must(read_identity(IdentityFiles::of_authority(forger.path())));
-  EXPECT_FALSE(judge->offer_revocations(Revocations::sign({"1", "2", "3", "4"}, forgers_key).pem));
+  Revocations forged{.serials = {{"1", 0}}};
+  forged.sign(forgers_key);
+  EXPECT_FALSE(judge->offer_revocations(forged.pem));
+}
+
+TEST_F(CredentialsTest, TakesNoCertificateThatIsNotYetValidByAnyWay) {
+  const Security a = must(Keyring::of_host(folder_, "a"));
+  const auto before = a->credentials();
+  EXPECT_FALSE(a->offer_certificate(renewed_too_early(latest(kA))));
+  for (const Issued& issued : {latest(kA), must(certificates_in(folder_)).front()}) {
+    const std::string early = renewed_too_early(issued);
+    std::ofstream(issued.file) << early;
+    EXPECT_THAT(a->reload(), FailsWith(Code::kInvalidArgument, "is not valid until"));
+    EXPECT_EQ(a->credentials(), before);
+    std::ofstream(issued.file) << issued.pem;
+  }
+}
+
+TEST_F(CredentialsTest, ARightRenewalMendsOneThatIsNotYetValid) {
+  const Issued first = latest(kA);
+  std::ofstream(first.file) << renewed_too_early(first);
+  const Security by_etcd = must(Keyring::of_host(folder_, "a"));
+  const Security by_hand = must(Keyring::of_host(folder_, "a"));
+  const Issued right = must(renew_certificate(folder_, latest(kA)));
+  EXPECT_TRUE(by_etcd->offer_certificate(right.pem));
+  must(by_hand->reload());
+  EXPECT_EQ(by_hand->credentials()->certificate, right.pem);
+}
+
+TEST_F(CredentialsTest, ARenewalRenewsTheKeyThatWasIssuedSinceItBegan) {
+  const Issued chosen = latest(kA);
+  must(issue_certificate(folder_, kA));
+  const Issued renewed = must(renew_certificate(folder_, chosen));
+  EXPECT_EQ(must(Keyring::of_host(folder_, "a"))->credentials()->certificate, renewed.pem);
+}
+
+TEST_F(CredentialsTest, KeepsItsKeyIfTheNewOneIsRevoked) {
+  const ScratchFolder older;
+  fs::copy(folder_, older.path(), fs::copy_options::recursive);
+  must(revoke_certificates(folder_, {kA}));
+  const Security a = authority_.of_host("a");
+  const auto before = a->credentials();
+  for (const char* file : {"host-a.crt", "host-a.key"}) replace(older.path() / file, file);
+  EXPECT_THAT(a->reload(), FailsWith(Code::kInvalidArgument, "has been revoked"));
+  EXPECT_EQ(a->credentials(), before);
+}
+
+TEST_F(CredentialsTest, AHostWithNoListButOneThatIsCutShortAdmitsOnlyMembers) {
+  const std::string person = authority_.of_operator()->credentials()->certificate;
+  const std::string member = authority_.of_member()->credentials()->certificate;
+  const std::string list = authority_.revoke(authority_.of_viewer("noc"));
+  for (size_t length = 0; length < list.size() - 1; length += 7) {
+    std::ofstream(folder_ / "ca.crl") << list.substr(0, length);
+    const Security a = must(Keyring::of_host(folder_, "a"));
+    EXPECT_THAT(a->vet(person), FailsWith(Code::kPermissionDenied, "ca.crl")) << length;
+    must(a->vet(member));
+    a->offer_revocations("");
+    EXPECT_FALSE(a->vet(person).ok());
+    a->offer_revocations(list);
+    must(a->vet(person));
+    EXPECT_THAT(a->warnings(), testing::ElementsAre(testing::HasSubstr("ca.crl")));
+  }
+}
+
+TEST_F(CredentialsTest, OnlyAListThatIsAbsentIsNoCauseForAlarm) {
+  const std::string person = authority_.of_operator()->credentials()->certificate;
+  fs::rename(folder_ / "ca.crl", folder_ / "elsewhere");
+  const Security a = must(Keyring::of_host(folder_, "a"));
+  must(a->vet(person));
+  EXPECT_THAT(a->warnings(), testing::IsEmpty());
+
+  fs::create_symlink("unmounted", folder_ / "ca.crl");
+  must(a->reload());
+  EXPECT_THAT(a->vet(person), FailsWith(Code::kPermissionDenied, "cannot read"));
+  const std::string list = must(read_file(folder_ / "elsewhere", kMaxPemBytes));
+  std::ofstream(folder_ / "unmounted")
+      << "\xef\xbb\xbf" << absl::StrReplaceAll(list, {{"\n", "\r\n"}});
+  must(a->reload());
+  must(a->vet(person));
+  EXPECT_THAT(a->warnings(), testing::IsEmpty());
+}
+
+TEST_F(CredentialsTest, TheListsOfAnEarlierAuthorityShutNobodyOut) {
+  const Security a = must(Keyring::of_host(folder_, "a"));
+  std::ofstream(folder_ / "kept.crl") << authority_.revoke(authority_.of_viewer("noc"));
+  must(a->reload());
+  const TestAuthority next;
+  next.of_host("a");
+  for (const char* file : {"ca.crt", "host-a.crt", "host-a.key"}) replace(next.path() / file, file);
+  must(a->reload());
+  const Security restarted = must(Keyring::of_host(folder_, "a"));
+  restarted->read_revocations(folder_ / "kept.crl");
+  for (const Security& each : {a, restarted})
+    must(each->vet(next.of_viewer("noc")->credentials()->certificate));
 }
 
 TEST_F(CredentialsTest, TwoCopiesOfTheFolderLoseNoRevocation) {

@@ -1,5 +1,8 @@
 #include "security/revocations.h"
 
+#include <fstream>
+#include <thread>
+
 #include "base/ids.h"
 #include "security/testing.h"
 
@@ -74,11 +77,81 @@ TEST_F(RevocationsTest, ALongerListFromAnotherCopyUndoesNothing) {
 TEST_F(RevocationsTest, AHolderIsKnownFromALedgerOfEmptyFiles) {
   fs::remove_all(ada_.file.parent_path());
   fs::resize_file(folder_ / "issued/operator-ada" / ada_.serial, 0);
-  EXPECT_FALSE(must(holders_in(folder_)).at(kAda));
-  revoke(folder_, kAda);
-  EXPECT_TRUE(must(holders_in(folder_)).at(kAda));
-  must(issue_certificate(folder_, kAda));
-  EXPECT_FALSE(must(holders_in(folder_)).at(kAda));
+  judge_->offer_revocations(revoke(folder_, kAda));
+  EXPECT_TRUE(refuses(ada_));
+  EXPECT_FALSE(refuses(must(issue_certificate(folder_, kAda))));
+}
+
+TEST_F(RevocationsTest, AnOlderCopyCoversGenerationsThatItHasNeverHeardOf) {
+  const std::string first = revoke(folder_, kAda);
+  const Issued second = must(issue_certificate(folder_, kAda));
+  while (unix_ms() / 1000 < second.key_made_unix_s) std::this_thread::sleep_for(10ms);
+  const std::string of_the_copy = revoke(copy_.path(), kAda);
+  judge_->offer_revocations(first);
+  EXPECT_FALSE(refuses(second));
+  EXPECT_TRUE(judge_->offer_revocations(of_the_copy));
+  EXPECT_FALSE(judge_->offer_revocations(first));
+  EXPECT_TRUE(refuses(second));
+  std::this_thread::sleep_for(1s);
+  EXPECT_TRUE(refuses(must(renew_certificate(folder_, second))));
+
+  must(merge_revocations(folder_, of_the_copy));
+  EXPECT_FALSE(refuses(must(issue_certificate(folder_, kAda))));
+}
+
+TEST_F(RevocationsTest, TheDatesInAListOfTheFirstReleaseCutNothingOff) {
+  Revocations old{.lineages = {{lineage_of(kAda, 0), unix_ms() / 1000 + 3600}}};
+  old.sign(must(read_identity(IdentityFiles::of_authority(folder_))));
+  std::ofstream(revocations_file(folder_)) << old.pem;
+  judge_->offer_revocations(revoke(folder_, kA));
+  const Issued second = must(issue_certificate(folder_, kAda));
+  EXPECT_LE(second.key_made_unix_s, unix_ms() / 1000);
+  EXPECT_TRUE(refuses(ada_) && !refuses(second));
+}
+
+TEST_F(RevocationsTest, AFolderTakesEveryListThatTheFleetHas) {
+  const std::string both = revoke(folder_, kAda) + revoke(copy_.path(), kA);
+  judge_->offer_revocations(both);
+  const Revocations merged = must(merge_revocations(folder_, both));
+  EXPECT_TRUE(merged.covers(ada_) && merged.covers(a_));
+  judge_->offer_revocations(merged.pem);
+  EXPECT_EQ(judge_->revocations().pem, merged.pem);
+}
+
+class LongLedgerTest : public RevocationsTest {
+ protected:
+  LongLedgerTest() {
+    for (uint64_t serial = 1ULL << 60; every_serial_.serials.size() < 42'000; ++serial) {
+      every_serial_.serials[fmt::format("{:x}", serial)] = 0;
+      std::ofstream(ledger_of(folder_, kA) / fmt::format("{:x}", serial)).close();
+    }
+  }
+
+  Revocations every_serial_{.lineages = {{lineage_of(kA, 0), 0}}};
+};
+
+TEST_F(LongLedgerTest, TheListStaysShortAndOneThatHadGrownTooLongIsMended) {
+  EXPECT_LT(revoke(folder_, kA).size(), Revocations::kMaxBytes / 10);
+
+  every_serial_.sign(must(read_identity(IdentityFiles::of_authority(folder_))));
+  ASSERT_GT(every_serial_.pem.size(), Revocations::kMaxBytes);
+  std::ofstream(revocations_file(folder_)) << every_serial_.pem;
+  EXPECT_FALSE(authority_.of_operator()->vet(a_.pem).ok());
+  const Revocations mended = must(merge_revocations(folder_, ""));
+  EXPECT_LT(mended.pem.size(), Revocations::kMaxBytes / 10);
+  EXPECT_TRUE(mended.covers(a_));
+}
+
+TEST_F(RevocationsTest, AListThatTheFleetCouldNotTakeIsNotWritten) {
+  std::set<Principal> holders;
+  std::set<std::string> hosts;
+  for (int i = 0; i < 12'000; ++i)
+    holders.insert({Role::kHost, *hosts.insert(std::to_string(i)).first});
+  must(revoke_certificates(folder_, holders, hosts));
+  EXPECT_THAT(revoke_certificates(folder_, holders, hosts),
+              FailsWith(Code::kResourceExhausted, "more than a fleet can take"));
+  judge_->offer_revocations(revoke(folder_, kAda));
+  EXPECT_TRUE(refuses(ada_));
 }
 
 TEST(Generations, OneThatTheFirstReleaseWroteIntoTheNameIsNoPartOfIt) {

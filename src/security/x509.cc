@@ -14,8 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxPemBytes = 64 << 10;
-
 // Without this, OpenSSL would ask for one on the terminal.
 int no_passphrase(char*, int, int, void*) { return -1; }
 
@@ -68,6 +66,15 @@ void add_extensions(X509* certificate, X509* issuer, const Profile& profile) {
   if (serves) add(NID_subject_alt_name, profile.alternative_names.c_str());
 }
 
+Result<OpenSsl<EVP_PKEY>> read_key(const fs::path& file, const X509& certificate,
+                                   const fs::path& certificates_file) {
+  ASSIGN_OR_RETURN(const std::string pem, read_file(file, kMaxPemBytes));
+  OpenSsl<EVP_PKEY> key = parse_key(pem);
+  if (!key) return invalid("{} is not a PEM private key without a passphrase", file.string());
+  if (is_key_of(*key, certificate)) return key;
+  return invalid("{} is not the key of {}", file.string(), certificates_file.string());
+}
+
 }  // namespace
 
 OpenSsl<X509> parse_certificate(std::string_view pem) { return parse_pem(pem, PEM_read_bio_X509); }
@@ -107,6 +114,12 @@ OpenSsl<ASN1_INTEGER> from_hex(const std::string& text) {
   return OpenSsl<ASN1_INTEGER>(BN_to_ASN1_INTEGER(big.get(), nullptr));
 }
 
+Result<int64_t> to_unix_s(const ASN1_TIME* time) {
+  std::tm parts{};
+  if (time != nullptr && ASN1_TIME_to_tm(time, &parts) == 1) return ::timegm(&parts);
+  return invalid("it has dates that cannot be read");
+}
+
 bool signed_by(X509* authority, X509* certificate) {
   const OpenSsl<X509_STORE> trusted(X509_STORE_new());
   const OpenSsl<X509_STORE_CTX> chain(X509_STORE_CTX_new());
@@ -122,6 +135,10 @@ bool is_key_of(const EVP_PKEY& key, const X509& certificate) {
   const bool matches = X509_check_private_key(&certificate, &key) == 1;
   ERR_clear_error();
   return matches;
+}
+
+bool have_one_key(const X509& one, const X509& other) {
+  return EVP_PKEY_eq(X509_get0_pubkey(&one), X509_get0_pubkey(&other)) == 1;
 }
 
 IdentityFiles IdentityFiles::of_authority(const fs::path& directory) {
@@ -153,13 +170,13 @@ Result<OpenSsl<X509>> read_certificate(const fs::path& path) {
 
 Result<Identity> read_identity(const IdentityFiles& files) {
   ASSIGN_OR_RETURN(OpenSsl<X509> certificate, read_certificate(files.certificate));
-  ASSIGN_OR_RETURN(const std::string pem, read_file(files.key, kMaxPemBytes));
-  OpenSsl<EVP_PKEY> key = parse_key(pem);
-  if (!key) return invalid("{} is not a PEM private key without a passphrase", files.key.string());
-  if (!is_key_of(*key, *certificate)) {
-    return invalid("{} is not the key of {}", files.key.string(), files.certificate.string());
+  Status first_failure;
+  for (const fs::path& file : {files.key, files.next_key()}) {
+    Result<OpenSsl<EVP_PKEY>> key = read_key(file, *certificate, files.certificate);
+    if (key.ok()) return Identity{std::move(certificate), *std::move(key)};
+    first_failure.Update(key.status());
   }
-  return Identity{std::move(certificate), std::move(key)};
+  return first_failure;
 }
 
 Identity make_identity(const Profile& profile, const Identity* issuer) {
@@ -175,16 +192,20 @@ Identity make_identity(const Profile& profile, const Identity* issuer) {
   X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get()));
   X509_set_pubkey(certificate, made.key.get());
   add_extensions(certificate, signer.certificate.get(), profile);
-  sign_for(profile.life, profile.generation, *certificate, *signer.key);
+  sign_for(profile, *certificate, *signer.key);
   return made;
 }
 
-void sign_for(Duration life, uint32_t generation, X509& certificate, EVP_PKEY& issuers_key) {
+void sign_for(const Profile& profile, X509& certificate, EVP_PKEY& issuers_key) {
   std::time_t now = std::time(nullptr);
-  const std::string serial = fmt::format("{:x}{:016x}", generation, fresh_seed() | 1);
+  const std::string serial = fmt::format("{:x}{:016x}", profile.generation, fresh_seed() | 1);
   CHECK(X509_set_serialNumber(&certificate, from_hex(serial).get()) == 1);
   X509_time_adj(X509_getm_notBefore(&certificate), -Certificate::kClockSkew / 1s, &now);
-  X509_time_adj(X509_getm_notAfter(&certificate), life / 1s, &now);
+  X509_time_adj(X509_getm_notAfter(&certificate), profile.life / 1s, &now);
+  const OpenSsl<PKEY_USAGE_PERIOD> period(PKEY_USAGE_PERIOD_new());
+  period->notBefore = ASN1_GENERALIZEDTIME_set(nullptr, profile.key_made_unix_s);
+  CHECK(X509_add1_ext_i2d(&certificate, NID_private_key_usage_period, period.get(), 0,
+                          X509V3_ADD_REPLACE) == 1);
   CHECK(X509_sign(&certificate, &issuers_key, EVP_sha256()) > 0);
 }
 

@@ -3,7 +3,7 @@
 // Keys and certificates as OpenSSL holds them, and as PEM files.
 
 #include <openssl/ssl.h>
-#include <openssl/x509.h>
+#include <openssl/x509v3.h>
 
 #include <filesystem>
 #include <memory>
@@ -23,6 +23,7 @@ struct OpenSslFree {
   void operator()(BIGNUM* number) const { BN_free(number); }
   void operator()(BIO* bio) const { BIO_free(bio); }
   void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
+  void operator()(PKEY_USAGE_PERIOD* period) const { PKEY_USAGE_PERIOD_free(period); }
   void operator()(SSL* connection) const { SSL_free(connection); }
   void operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
   void operator()(X509* certificate) const { X509_free(certificate); }
@@ -34,6 +35,8 @@ struct OpenSslFree {
 
 template <typename T>
 using OpenSsl = std::unique_ptr<T, OpenSslFree>;
+
+inline constexpr size_t kMaxPemBytes = 64 << 10;  // Of a file with a key or a certificate.
 
 // Null unless `pem` holds one. A key behind a passphrase counts as none.
 OpenSsl<X509> parse_certificate(std::string_view pem);
@@ -48,9 +51,12 @@ std::string to_pem(const X509_CRL& list);
 std::string to_hex(const ASN1_INTEGER& number);
 OpenSsl<ASN1_INTEGER> from_hex(const std::string& text);
 
+Result<int64_t> to_unix_s(const ASN1_TIME* time);
+
 // Whatever their dates.
 bool signed_by(X509* authority, X509* certificate);
 bool is_key_of(const EVP_PKEY& key, const X509& certificate);
+bool have_one_key(const X509& one, const X509& other);
 
 // Where an identity is kept in a folder of certificates.
 struct IdentityFiles {
@@ -58,6 +64,10 @@ struct IdentityFiles {
   static IdentityFiles of_operator(const std::filesystem::path& directory);
   static IdentityFiles of_host(const std::filesystem::path& directory, std::string_view host);
   static IdentityFiles of_etcd(const std::filesystem::path& directory);
+
+  // A new key waits here until its certificate is in place. Two files cannot be replaced at once,
+  // so whoever finds that `key` does not match looks here too.
+  std::filesystem::path next_key() const { return key.string() + ".next"; }
 
   std::filesystem::path certificate;
   std::filesystem::path key;
@@ -79,11 +89,12 @@ struct Profile {
   std::string alternative_names;  // In OpenSSL's notation: "DNS:a,IP:192.0.2.1".
   Duration life;
   uint32_t generation = 0;
+  int64_t key_made_unix_s = unix_ms() / 1000;
 };
 
 // A fresh P-256 key and its certificate. With no issuer, it is an authority that signs itself.
 Identity make_identity(const Profile& profile, const Identity* issuer);
-// Gives a certificate a new serial number, and a life that begins now.
-void sign_for(Duration life, uint32_t generation, X509& certificate, EVP_PKEY& issuers_key);
+// Gives a certificate a new serial number, and a life that begins now. Its names stay.
+void sign_for(const Profile& profile, X509& certificate, EVP_PKEY& issuers_key);
 
 }  // namespace caravan

@@ -2,16 +2,18 @@
 
 import contextlib
 import re
+import shutil
 
 import grpc
 import pytest
-from harness import FAILED, ROOT, apply_herd, free_address, wait_until
+from harness import FAILED, ROOT, apply_herd, wait_until
 from harness.daemon import PATIENCE_S
 from harness.intruder import API_CALLS, api_channel, decoded, encoded, etcdctl
 from harness.registry import channel_to
 from test_certificates import VIEWERS_CALLS, add_host, issue
 
 ADA, NOC = "operator-ada/operator", "viewer-noc/operator"
+NO_ETCD = ("--etcd", "http://127.0.0.1:1")  # It is refused at once, and nothing is dialled.
 LOOKS = VIEWERS_CALLS | {"GetWorkload", "CheckDeletion"}
 
 
@@ -60,9 +62,9 @@ def test_each_call_that_changes_a_host_is_refused_to_a_viewer_and_is_an_event(cl
     for name in ("ada", "eve"):
         issue(cluster, "operator", name)
     cluster.cli("template", "create", "far", "--host", "b", "--size", "1MiB")
-    nowhere = ("--etcd", f"https://{free_address()}")
-    cluster.cli("certs", "revoke", cluster.certs, "--operator", "eve", *nowhere, expect=FAILED)
-    revocations = (cluster.certs / "ca.crl").read_text().replace("\n", "\\n")
+    copy = shutil.copytree(cluster.certs, cluster.directory / "copy")  # The member reads the other.
+    cluster.cli("certs", "revoke", copy, "--operator", "eve", *NO_ETCD, expect=FAILED)
+    revocations = (copy / "ca.crl").read_text().replace("\n", "\\n")
     walked, expected = set(), []
 
     with api_channel(cluster, "a", ADA) as ada, api_channel(cluster, "a", NOC) as noc:

@@ -10,8 +10,9 @@ namespace {
 
 constexpr Duration kReminderInterval = 24h;
 
+// A copy of a renewal that cannot be read is tried again for as long as it is needed.
 std::string text_of(const std::filesystem::path& file) {
-  return read_file(file, Revocations::kMaxBytes).value_or("");
+  return read_file(file, kMaxPemBytes).value_or("");
 }
 
 Status keep(const std::filesystem::path& file, const std::string& pem) {
@@ -26,7 +27,7 @@ NoticeReader::NoticeReader(const AgentOptions& options, EventLog& events)
   const Security& keyring = options.security;
   if (!keyring) return;
   for (const auto& copy : copies_of_renewal()) keyring->offer_certificate(text_of(copy));
-  keyring->offer_revocations(text_of(copy_with(".crl")));
+  keyring->read_revocations(copy_with(".crl"));
   serial_ = keyring->certificates().front().serial;
   check_certificates();
   reader_ = std::jthread([this] {
@@ -47,9 +48,10 @@ Result<bool> NoticeReader::take_revocations(const std::string& pem) {
   const Security& keyring = options_.security;
   if (!keyring || pem.size() > Revocations::kMaxBytes)
     return invalid("it is no list that this agent can take");
-  ASSIGN_OR_RETURN(const Revocations list,
-                   Revocations::parse(pem, *parse_certificate(keyring->credentials()->authority)));
-  return keyring->offer_revocations(list.pem);
+  const size_t before = keyring->count_revocations();
+  if (const Status whole = keyring->take_lists(pem); !whole.ok())
+    return invalid("{}", message_of(whole));
+  return keyring->count_revocations() != before;
 }
 
 Status NoticeReader::keep_revocations() {
@@ -58,13 +60,16 @@ Status NoticeReader::keep_revocations() {
   if (revocations_kept_ == revoked.pem) return ok();
   RETURN_IF_ERROR(keep(copy_with(".crl"), revoked.pem));
   revocations_kept_ = revoked.pem;
-  spdlog::info("now refuses {} revoked certificates", revoked.serials.size());
+  spdlog::info("now refuses {} revoked certificates", revoked.count());
   return ok();
 }
 
 void NoticeReader::check_certificates() {
   Keyring& keyring = *options_.security;
   const Status reloaded = keyring.reload();
+  if (!keyring.certificates().front().warning().empty()) {
+    for (const auto& copy : copies_of_renewal()) keyring.offer_certificate(text_of(copy));
+  }
   const Certificate own = keyring.certificates().front();
   if (std::exchange(serial_, own.serial) != own.serial) {
     const std::string what = "its certificate now lasts until " + format_utc(own.expires_unix_ms);

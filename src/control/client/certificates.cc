@@ -3,9 +3,9 @@
 #include <map>
 #include <thread>
 
-#include "base/file.h"
 #include "control/client/parallel.h"
 #include "registry/access.h"
+#include "registry/generation.h"
 #include "registry/keys.h"
 
 namespace caravan {
@@ -16,6 +16,16 @@ Status end_sign_of_life(const Client& client, const std::string& host) {
   const Result<HostEntry> entry = client.registry().host(host);
   if (!entry.ok()) return absl::IsUnavailable(entry.status()) ? entry.status() : ok();
   return entry->alive ? client.registry().sign_off({host, entry->record.incarnation()}) : ok();
+}
+
+// Of one key, an agent keeps the certificate that lasts longer. Of two, the later is the one in
+// use.
+bool is_as_good(const std::string& pem, const Issued& ours) {
+  const Result<Certificate> there = Certificate::parse(pem);
+  if (!there.ok() || !there->check_dates().ok()) return pem == ours.pem;
+  return have_one_key(*parse_certificate(pem), *parse_certificate(ours.pem))
+             ? there->expires_unix_ms >= ours.expires_unix_ms
+             : there->issued_unix_ms > ours.issued_unix_ms;
 }
 
 enum class Answer { kHasIt, kNotYet, kKeepsLongerLived };
@@ -65,79 +75,79 @@ Status fetch_revocations(const Client& client, const std::filesystem::path& dire
   return merge_revocations(directory, found.value_of(keys::revocations())).status();
 }
 
-Result<Revocations> publish_revocations(const Client& client,
-                                        const std::filesystem::path& directory) {
+Result<bool> publish_revocations(const Client& client, const std::filesystem::path& directory) {
   const KeyRange key = KeyRange::only(keys::revocations());
-  Revocations merged;
+  bool changed = false;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, client.store().read({key}));
-    ASSIGN_OR_RETURN(merged, merge_revocations(directory, before.value_of(key.begin)));
-    if (merged.empty() || before.has(key.begin, merged.pem)) return true;
+    ASSIGN_OR_RETURN(const Revocations merged,
+                     merge_revocations(directory, before.value_of(key.begin)));
+    changed = !merged.pem.empty() && !before.has(key.begin, merged.pem);
+    if (!changed) return true;
     return try_write(client.store(),
                      {.conditions = {Condition::not_written_since(key, before.revision)},
                       .writes = {{key.begin, merged.pem}}});
   }));
-  if (merged.empty()) return merged;
-
-  ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
-  for (const auto& [holder, is_revoked] : holders) {
-    if (is_revoked && !holder.is_person()) RETURN_IF_ERROR(end_sign_of_life(client, holder.name));
-  }
-  return merged;
+  return changed;
 }
 
-Status publish_renewals(const Client& client, const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(const std::vector<Issued> renewals, renewals_in(directory));
-  const auto order = [](const Certificate& one) {
-    return std::pair(one.issued_unix_ms, one.expires_unix_ms);
-  };
-  for (const Issued& issued : renewals) {
-    const KeyRange key = KeyRange::only(keys::renewal(issued.holder.name));
+Result<bool> publish_renewals(const Client& client, std::span<const Issued> hosts) {
+  bool changed = false;
+  for (const std::span<const Issued> batch : batches_of(hosts, Transaction::kMaxOperations / 2)) {
+    std::map<std::string, const Issued*> by_key;
+    for (const Issued& issued : batch) by_key.emplace(keys::renewal(issued.holder.name), &issued);
+    std::vector<KeyRange> ranges;
+    for (const auto& [key, issued] : by_key) ranges.push_back(KeyRange::only(key));
     RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-      ASSIGN_OR_RETURN(const Snapshot before, client.store().read({key}));
-      const Result<Certificate> there = Certificate::parse(before.value_of(key.begin));
-      if (there.ok() && order(*there) >= order(issued)) return true;
-      return try_write(client.store(),
-                       {.conditions = {Condition::not_written_since(key, before.revision)},
-                        .writes = {{key.begin, issued.pem}}});
+      ASSIGN_OR_RETURN(const Snapshot before, client.store().read(ranges));
+      Transaction write;
+      for (const auto& [key, issued] : by_key) {
+        if (is_as_good(before.value_of(key), *issued)) continue;
+        write.conditions.push_back(
+            Condition::not_written_since(KeyRange::only(key), before.revision));
+        write.writes.push_back({key, issued->pem});
+      }
+      if (write.writes.empty()) return true;
+      changed = true;
+      return try_write(client.store(), write);
     }));
   }
-  return ok();
+  return changed;
 }
 
-Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, directory));
-  ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
-  std::set<std::string> trusted;
-  std::set<std::string> revoked;
-  for (const auto& [holder, is_revoked] : holders) {
-    if (holder.role == Principal::Role::kHost) (is_revoked ? revoked : trusted).insert(holder.name);
+Result<std::set<std::string>> hosts_of_fleet(const Client& client) {
+  ASSIGN_OR_RETURN(const Recovery recovery, read_recovery(client.store()));
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> listed, client.registry().hosts());
+  std::set<std::string> names(recovery.awaited.begin(), recovery.awaited.end());
+  for (const HostEntry& host : listed) names.insert(host.record.name());
+  return names;
+}
+
+Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory,
+                                     std::span<const std::string> revoked) {
+  ASSIGN_OR_RETURN(const Revocations list, revocations_in(directory));
+  ASSIGN_OR_RETURN(std::set<std::string> expected, hosts_of_fleet(client));
+  // Whoever is being revoked may have erased a host's record.
+  ASSIGN_OR_RETURN(const std::vector<Issued> issued, certificates_in(directory));
+  for (const Issued& each : issued) {
+    if (each.holder.role == Principal::Role::kHost && !each.revoked)
+      expected.insert(each.holder.name);
+  }
+  const std::set<std::string> shut_out(revoked.begin(), revoked.end());
+  for (const std::string& host : shut_out) {
+    expected.erase(host);
+    RETURN_IF_ERROR(end_sign_of_life(client, host));
   }
   const auto has_it = [&](const AgentClient& agent) {
     return agent.take_revocations(list.pem).ok() ? Answer::kHasIt : Answer::kNotYet;
   };
   return await(
-      client, trusted, [&](const std::string& host) { return !revoked.contains(host); }, has_it);
+      client, expected, [&](const std::string& host) { return !shut_out.contains(host); }, has_it);
 }
 
 Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts) {
   std::map<std::string, int64_t> expiries;
-  for (const std::span<const Issued> batch : batches_of(hosts, Transaction::kMaxOperations / 2)) {
-    std::vector<Write> writes;
-    std::vector<KeyRange> ranges;
-    for (const Issued& issued : batch) {
-      if (!expiries.emplace(issued.holder.name, issued.expires_unix_ms).second) continue;
-      writes.push_back({keys::renewal(issued.holder.name), issued.pem});
-      ranges.push_back(KeyRange::only(writes.back().key));
-    }
-    RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-      ASSIGN_OR_RETURN(const Snapshot before, client.store().read(ranges));
-      Transaction write{.writes = writes};
-      for (const KeyRange& key : ranges)
-        write.conditions.push_back(Condition::not_written_since(key, before.revision));
-      return try_write(client.store(), write);
-    }));
-  }
+  for (const Issued& issued : hosts) expiries.emplace(issued.holder.name, issued.expires_unix_ms);
   const auto has_it = [&](const AgentClient& agent) {
     const Result<api::Host> said = agent.get_host();
     const int64_t wanted = expiries.at(agent.host());

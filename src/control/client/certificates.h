@@ -24,15 +24,21 @@ struct Delivery {
 
 // Adds to the list in `directory` what the one in etcd has.
 Status fetch_revocations(const Client& client, const std::filesystem::path& directory);
+// These two say whether etcd has changed.
+//
 // Makes the list in etcd and the one in `directory` the same, each with all that either had. From
 // then on every member refuses whom it names.
-Result<Revocations> publish_revocations(const Client& client,
-                                        const std::filesystem::path& directory);
-// Puts back the renewals that etcd lacks, as it may after a restore.
-Status publish_renewals(const Client& client, const std::filesystem::path& directory);
+Result<bool> publish_revocations(const Client& client, const std::filesystem::path& directory);
+// Passes over a host for which etcd has a better one, which must be valid now.
+Result<bool> publish_renewals(const Client& client, std::span<const Issued> hosts);
 
-// These two ask the agents themselves, and wait for them for some seconds at most.
-Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory);
+// All that the registry lists or awaits.
+Result<std::set<std::string>> hosts_of_fleet(const Client& client);
+
+// Once they are published. These ask the agents themselves, and wait for them for some seconds at
+// most. Every host of the fleet must confirm a list, but for those that it has just `revoked`.
+Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory,
+                                     std::span<const std::string> revoked);
 Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts);
 
 }  // namespace caravan

@@ -22,12 +22,12 @@ policy = any
 """
 
 
-def age(cluster, identity, days_left):
+def age(cluster, identity, days_left, days_old=365):
     """Makes a certificate, such as `host-a`, look a year old and near its end."""
     certificate, key = (cluster.certs / f"{identity}.{suffix}" for suffix in ("crt", "key"))
     start, end = (
         time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + days * DAY_S))
-        for days in (-365, days_left)
+        for days in (-days_old, days_left)
     )
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "settings").write_text(_SETTINGS)

@@ -33,6 +33,7 @@ Transaction plan_bequest(const records::Vm& vm, const std::string& heir) {
   Transaction bequest = plan_replacement(vm, inherited);
   bequest.writes.push_back(
       {keys::bequest(vm.host(), std::to_string(vm.uid())), std::to_string(vm.epoch())});
+  bequest.writes.push_back(guess_of(inherited));
   return bequest;
 }
 

@@ -146,6 +146,7 @@ class Trial {
       evidence.forgotten |= is_about(asked, vm) && asked.word() == Finding::OUTRANKED;
     } else if (const auto record = others_.find(vm.name()); record != others_.end()) {
       evidence.record = record->second;
+      evidence.made_up = is_guess(marks_, record->second);
       if (copy.state() != Copy::RESIDENT) return evidence;
       ASSIGN_OR_RETURN(evidence.moving, is_moving(record->second));
       ASSIGN_OR_RETURN(evidence.owner, word_on(record->second));

@@ -2,6 +2,7 @@
 
 #include "registry/calls_testing.h"
 #include "registry/generation.h"
+#include "registry/host_removal.h"
 #include "registry/keys.h"
 
 namespace caravan {
@@ -248,6 +249,16 @@ TEST_F(Inventories, ThousandsOfVmsAreRecordedLostAndDeleted) {
   EXPECT_THAT(report(b_, {}).lost(), SizeIs(many.size()));
   must(b_.tombstone_vms(many));
   EXPECT_THAT(report(b_, {}).lost(), IsEmpty());
+}
+
+TEST_F(Inventories, ARealMoveOutranksTheRestoredGuessOfAHostsDeletion) {
+  must(a_.sign_off());
+  const Revision now = must(store_->read({KeyRange::only(keys::unused())})).revision;
+  must(remove_host(*store_, {.host = "a", .since = now, .vms = vms_, .heirs = {{"vm0", "b"}}}));
+  restore();
+  EXPECT_THAT(report(c_, copy_on("c", 1)).verdicts(), Orders(Verdict::STOP));
+  EXPECT_THAT(report(c_, copy_on("c", 2)).verdicts(), IsEmpty());
+  EXPECT_EQ(must(registry_.vm("vm0")).host(), "c");
 }
 
 }  // namespace

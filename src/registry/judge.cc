@@ -47,7 +47,9 @@ Ruling judge(const Copy& copy, const Evidence& evidence) {
   // it, their migration has said otherwise. If it has been deleted since, the peer has the
   // tombstone.
   const bool guessed = exists && evidence.bequeathed && record.epoch() == vm.epoch() + 1;
-  const bool outranked = exists && !here && record.epoch() >= vm.epoch() && !guessed;
+  // That host may also have moved it elsewhere since, in what a restore has lost.
+  const bool no_earlier = record.epoch() >= vm.epoch() + (evidence.made_up ? 1 : 0);
+  const bool outranked = exists && !here && no_earlier && !guessed;
   if (outranked || evidence.passed_over || (evidence.bequeathed && !exists))
     return {Ruling::kStop, "etcd has given it to another host"};
 

@@ -23,6 +23,7 @@ struct Evidence {
   bool spoken = true;                 // Its host has been heard in this generation.
   bool recovering = false;            // Some host is awaited.
   bool forgotten = false;             // The registry has lost the migration that it is in.
+  bool made_up = false;               // The deletion of some host wrote `record`.
 };
 
 struct Ruling {

@@ -36,7 +36,7 @@ std::vector<KeyRange> marks_against(std::span<const records::Vm> copies) {
   for (const records::Vm& vm : copies) {
     const std::string uid = uid_of(vm);
     for (const std::string& key : {keys::displaced(uid), keys::overruled(uid + "/" + vm.name()),
-                                   keys::bequest(vm.host(), uid)})
+                                   keys::bequest(vm.host(), uid), keys::guessed(uid)})
       ranges.push_back(KeyRange::only(key));
   }
   return ranges;
@@ -75,6 +75,15 @@ bool is_bequeathed(const Snapshot& snapshot, const records::Vm& copy) {
   const Snapshot::Entry* const bequest = snapshot.find(keys::bequest(copy.host(), uid_of(copy)));
   return bequest != nullptr &&
          parse_number<uint64_t>(bequest->value).value_or(copy.epoch()) == copy.epoch();
+}
+
+Write guess_of(const records::Vm& record) {
+  return {keys::guessed(uid_of(record)), record.SerializeAsString()};
+}
+
+bool is_guess(const Snapshot& snapshot, const records::Vm& record) {
+  const Write mark = guess_of(record);
+  return snapshot.value_of(mark.key) == mark.value;
 }
 
 }  // namespace caravan

@@ -34,5 +34,8 @@ bool is_overruled(const Snapshot& snapshot, const records::Vm& copy, GenerationI
                   bool exists);
 
 bool is_bequeathed(const Snapshot& snapshot, const records::Vm& copy);
+// The record that a bequest makes has an epoch which a real move may use too.
+Write guess_of(const records::Vm& record);
+bool is_guess(const Snapshot& snapshot, const records::Vm& record);
 
 }  // namespace caravan

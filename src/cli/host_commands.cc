@@ -97,6 +97,9 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
   ASSIGN_OR_RETURN(const Losses lost, delete_host(client, flags.name, flags.force));
   std::string text = fmt::format("Deleted host {}.\n", flags.name);
   if (!lost.vms.empty()) text += fmt::format("VMs given up: {}\n", absl::StrJoin(lost.vms, ", "));
+  if (!lost.copies.empty())
+    text += fmt::format("Copies given up, of VMs that other hosts have or may have: {}\n",
+                        absl::StrJoin(lost.copies, ", "));
   if (!lost.templates.empty())
     text += fmt::format("Last copies given up: {}\n", absl::StrJoin(lost.templates, ", "));
   if (lost.may_be_more)
@@ -104,6 +107,7 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
   record(client, {"delete-host", text.substr(0, text.size() - 1), "", {flags.name}});
   text += "If an agent starts under that name, the host is cordoned until you uncordon it.\n";
   Json json{{"deleted", flags.name}, {"lost_vms", lost.vms}, {"lost_templates", lost.templates}};
+  if (!lost.copies.empty()) json["discarded_copies"] = lost.copies;
   if (lost.may_be_more) json["may_have_had_more"] = true;
   return Report{json, text};
 }

@@ -55,7 +55,8 @@ Grounds grounds_of(const std::string& caller, const Request& request) {
     case Request::kAddVms:
       return {.fences = {removals}};
     case Request::kReviveVm:
-      return {.records = {only(keys::permit(caller, request.revive_vm().vm().name()))}};
+      return {.records = {only(keys::permit(caller, request.revive_vm().vm().name()))},
+              .fences = {removals}};
 
     case Request::kOpenMigration:
       return {

@@ -245,6 +245,16 @@ TEST_F(Calls, APermitServesOneRevivalHoweverOftenThatIsSent) {
   EXPECT_EQ(revive().code(), Code::kPermissionDenied);
 }
 
+TEST_F(Calls, ARemovalVoidsALateRevival) {
+  open_migration();
+  must(registry_.permit_revival("c", "vm0", VmId{1}, Epoch{0}, [&] {
+    const auto late = hold_back([&] { return c_.revive_vm(claim_by("c")[0], Epoch{0}, ""); });
+    must(c_.remove_vms(group_on({"c"}, 1)));
+    return deliver(late).status();
+  }));
+  EXPECT_EQ(owner_of("vm0"), "a");
+}
+
 TEST_F(Calls, AHostReplacesOnlyItsOwnPorts) {
   must(a_.hold_ports("192.0.2.1", 1h, [](auto&) { return PortBlocks{{16384}}; }));
   must(b_.hold_ports("192.0.2.1", 1h, [](auto&) { return PortBlocks{}; }));

@@ -23,6 +23,46 @@ TEST_F(Deletion, WhoseReplyIsLostSaysThatItMayHaveBeenMade) {
   EXPECT_TRUE(world.await([&] { return !copy(vm, source).alive(); }, 1min, 100ms));
 }
 
+class ForcedDeletion : public Stage,
+                       public testing::WithParamInterface<api::MigrationOptions::Mode> {};
+INSTANTIATE_TEST_SUITE_P(, ForcedDeletion,
+                         testing::Values(api::MigrationOptions::PRECOPY,
+                                         api::MigrationOptions::POSTCOPY));
+
+TEST_P(ForcedDeletion, EndsAVmWhoseMigrationWouldGoOn) {
+  image.pages = 400;
+  bandwidth_bits_per_s = 1'000'000;
+  const Names vms = make_guests(2, 0.4);
+  start(vms, GetParam());
+  AWAIT(count(bulk_frames) > 0);
+  remove_by_force(world, vms[0]);
+  const auto ended = [&] {
+    return !copy(vms[0], source).alive() && !copy(vms[0], destination).alive();
+  };
+  EXPECT_TRUE(world.await(ended, 8s, 10ms));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_THAT(move->ending->reason(), testing::HasSubstr("deleted"));
+  EXPECT_TRUE(write(vms[1], 0));
+}
+
+TEST_F(Deletion, ByForceEndsAVmThatHasArrivedWhileItsGroupMovesOn) {
+  image.pages = 200;
+  bandwidth_bits_per_s = 1'000'000;
+  options.set_commit_each(true);
+  const Names vms = make_guests(4, 0.9);
+  start(vms, Options::RELAY);
+  const auto has_arrived = [&](const std::string& vm) {
+    return must(world.etcd.truth().vm(vm)).host() == destination.name();
+  };
+  ASSERT_TRUE(world.await([&] { return std::ranges::any_of(vms, has_arrived); }, 1min, 10ms));
+  const std::string first = *std::ranges::find_if(vms, has_arrived);
+  ASSERT_TRUE(live_on(destination, {first}, 1s));
+  remove_by_force(world, first);
+  EXPECT_TRUE(world.await([&] { return !copy(first, destination).alive(); }, 5s, 10ms));
+  EXPECT_FALSE(move->ending.has_value());
+  finish();
+}
+
 TEST_F(Deletion, LikeAnyOrderForAnEarlierVmSparesItsNamesake) {
   const std::string vm = make_guests(1)[0];
   api::VmOrder order;

@@ -60,6 +60,22 @@ TEST_F(ReportedAbort, IsUnknownForAWhileIfNobodyWhoHeardOfItCouldWriteToEtcd) {
   source.restart();
 }
 
+TEST_F(ReportedAbort, DoesNotBecomeARefusalBecauseItsSourceLacksEtcd) {
+  ASSERT_TRUE(world.etcd.truth().cordon(destination.name(), "ada").ok());
+  held = every(Kind::kRefuse);
+  start(make_guests(1), Options::PRECOPY);
+  AWAIT(count(Kind::kRefuse) > 0);
+  ++etcd_cuts(source);
+  release();
+  world.scheduler.sleep(100ms);
+  destination.kill_agent();
+  destination.restart();
+  AWAIT(listed() == Migration::ABORTED);
+  ASSERT_TRUE(world.await([&] { return is_final(report()); }, 1min, 10ms));
+  EXPECT_EQ(report().state(), Migration::ABORTED) << report().reason();
+  --etcd_cuts(source);
+}
+
 TEST_F(ReportedAbort, DoesNotWaitForACordonThatEtcdHasFailedAlready) {
   make_guests(1);
   held = bulk_frames;

@@ -1,24 +1,52 @@
-// A revival meets the tombstone of its VM.
+// A revival meets the tombstone of its VM, or the loss of etcd.
 
 #include "agent/host/reconciler.h"
+#include "base/testing.h"
 #include "registry/keys.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
 namespace {
 
-using Revival = Stage;
+// The destination has the only copy of a VM, in quarantine.
+class Revival : public Stage {
+ protected:
+  void SetUp() override {
+    start(vms, Options::POSTCOPY);
+    ASSERT_TRUE(await_commit());
+    ++destination.agent().process().freezes;
+    ASSERT_TRUE(world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 5s, 1us));
+    world.scheduler.thaw(destination.agent().process());
+    source.crash();
+    AWAIT(copy(vms[0], destination).metadata().quarantined.load());
+  }
+
+  const Names vms = make_guests(1);
+};
+
+TEST_F(Revival, WhoseReplyIsLostIsFinishedOnceEtcdAnswers) {
+  const auto oracle = world.etcd.on_change;
+  world.etcd.on_change = [&](const Etcd::Caller& caller) {
+    oracle(caller);
+    if (must(world.etcd.truth().vm(vms[0])).epoch() >= kRevivalLeap) etcd_cuts(destination) = 1;
+  };
+  EXPECT_THAT(revive(destination, vms[0]), FailsWith(Code::kUnavailable, "may have been revived"));
+  world.etcd.on_change = oracle;
+  etcd_cuts(destination) = 0;
+  EXPECT_TRUE(live_on(destination, vms, 10s));
+  source.restart();
+}
+
+TEST_F(Revival, ThatNeverReachedEtcdLeavesItsCopyInQuarantine) {
+  etcd_cuts(destination) = 1;
+  EXPECT_EQ(revive(destination, vms[0]).code(), Code::kUnavailable);
+  etcd_cuts(destination) = 0;
+  EXPECT_FALSE(live_on(destination, vms, 10s));
+  must(revive(destination, vms[0]));
+  source.restart();
+}
 
 TEST_F(Revival, IsNotEndedByATombstoneThatWasReadBeforeIt) {
-  const Names vms = make_guests(1);
-  start(vms, Options::POSTCOPY);
-  ASSERT_TRUE(await_commit());
-  ++destination.agent().process().freezes;
-  ASSERT_TRUE(world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 5s, 1us));
-  world.scheduler.thaw(destination.agent().process());
-  source.crash();
-  AWAIT(copy(vms[0], destination).metadata().quarantined.load());
-
   // The tombstone is in a store of its own, so that only this look finds it.
   Host& host = destination.agent().host();
   const auto store = std::make_shared<MemoryStore>();

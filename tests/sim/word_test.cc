@@ -238,9 +238,10 @@ TEST_F(Words, ARevivalWhoseAnswerIsLostKeepsTheCopy) {
   world.etcd.on_change = inform_the_oracle;
   cut_etcd(0);
   world.scheduler.sleep(10s);
-  ASSERT_TRUE(quarantined_on(destination));
+  ASSERT_TRUE(copy(vms[0], destination).is(Standing::kResident));
+  ASSERT_TRUE(copy(vms[1], destination).metadata().quarantined);
 
-  for (const std::string& vm : vms) ASSERT_TRUE(revive(destination, vm).ok());
+  ASSERT_TRUE(revive(destination, vms[1]).ok());
   EXPECT_TRUE(live_on(destination, vms, 1s));
   source.restart();
 }

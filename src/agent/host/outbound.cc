@@ -204,13 +204,16 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Depart
 }
 
 // A destination that has restarted has ended the migration, which may have been listed as aborted.
+// So it is a refusal only if the registry says that nobody has.
 void Outbound::check_refusal() {
   Locked locked(host_.lock);
   if (refusal_ || source_->phase() != api::Migration::REFUSED) return;
   locked.unlock();
   const Result<MigrationEntry> entry = host_.registry.migration(id_);
   locked.lock();
-  refusal_ = entry.ok() && entry->outcome ? api::Migration::ABORTED : api::Migration::REFUSED;
+  const bool may_have_ended =
+      entry.ok() ? entry->outcome.has_value() : absl::IsUnavailable(entry.status());
+  refusal_ = may_have_ended ? api::Migration::ABORTED : api::Migration::REFUSED;
 }
 
 void Outbound::attend() {

@@ -33,13 +33,12 @@ uint64_t epoch_of_revival(uint64_t epoch, const api::ReviveVmRequest& request) {
 }
 
 struct Revival {
-  Status write() const { return host.registry.revive_vm(record, seen, round); }
-
-  // For a write that had no answer. Its permit may have ended since.
+  // For a write that had no answer. Any removal voids a copy of it that is still on its way, even
+  // that of a record which there never was.
   Result<bool> is_on_record() const {
-    const Status repeated = write();
-    if (repeated.ok()) return true;
-    if (absl::IsUnavailable(repeated)) return repeated;
+    records::Vm never = record;
+    never.set_epoch(record.epoch() - 1);
+    RETURN_IF_ERROR(host.registry.remove_vms({&never, 1}));
     ASSIGN_OR_RETURN(const std::vector<records::Vm> found, host.registry.locate({&record, 1}));
     return !found.empty() && same_place(found.front(), record);
   }
@@ -63,8 +62,6 @@ struct Revival {
   Host& host;
   std::shared_ptr<Vm> vm;
   records::Vm record;
-  Epoch seen;
-  std::string round;
 };
 
 }  // namespace
@@ -88,12 +85,12 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   vm->activity = Activity::kReviving;
   records::Vm record = host.record_of(*vm);
   record.set_epoch(epoch_of_revival(record.epoch(), request));
-  const Revival revival{host, vm, record, Epoch{request.recorded_epoch()},
-                        vm->metadata().migration.str()};
+  const Revival revival{host, vm, record};
+  const std::string round = vm->metadata().migration.str();
   Status recorded;
   host.lock.unlocked([&] {
     host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
-    recorded = revival.write();
+    recorded = host.registry.revive_vm(record, Epoch{request.recorded_epoch()}, round);
   });
   if (absl::IsUnavailable(recorded)) {
     host.platform.spawn("revive", [revival] { revival.conclude_when_known(); });

@@ -57,7 +57,9 @@ bool carry_out(Host& host, const Verdict& verdict) REQUIRES(host_lock) {
     host.hypervisor.destroy(*vm);
     return true;
   }
-  if (verdict.action() == Verdict::STOP) return stop_copy(*vm, verdict.reason());
+  // A migration can last for ever, so it is called off for a deletion too.
+  if (verdict.action() == Verdict::STOP || verdict.action() == Verdict::END)
+    return stop_copy(*vm, verdict.reason());
   if (verdict.action() == Verdict::CALL_OFF && vm->observer != nullptr)
     vm->observer->give_up(verdict.reason());
   return false;

@@ -8,6 +8,7 @@
 
 #include "control/client/hosts.h"
 #include "control/client/labels.h"
+#include "control/client/sightings.h"
 #include "control/client/templates.h"
 #include "registry/access.h"
 #include "registry/generation.h"
@@ -202,6 +203,19 @@ Status close(Registry& registry, const std::string& id, const std::string& delet
   return registry.close_migration(status, /*overwrite=*/false);
 }
 
+// The host's own VMs have been deleted with it. Whether the others are lost shows once it has gone.
+void tell_copies_from_losses(const Client& client, Estate& estate) {
+  std::vector<std::string> others = estate.losses.vms;
+  for (const records::Vm& vm : estate.vms) std::erase(others, vm.name());
+  std::vector<std::string>& copies = estate.losses.copies;
+  const Result<std::vector<Sighting>> sightings = look_for_names(client, others);
+  if (!sightings.ok()) copies = others;
+  for (const Sighting& each : sightings.value_or(std::vector<Sighting>())) {
+    if (each.vm.state() != api::Vm::LOST) copies.push_back(each.vm.name());
+  }
+  for (const std::string& vm : copies) std::erase(estate.losses.vms, vm);
+}
+
 }  // namespace
 
 Result<Losses> delete_host(const Client& client, const std::string& name, bool force) {
@@ -247,6 +261,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   for (const std::string& id : estate.to_close) {
     if (absl::IsUnavailable(close(registry, id, name))) break;
   }
+  tell_copies_from_losses(client, estate);
   return estate.losses;
 }
 

@@ -11,7 +11,8 @@ namespace caravan {
 
 // What goes with a host.
 struct Losses {
-  std::vector<std::string> vms;         // That it has, whether they run or are in quarantine.
+  std::vector<std::string> vms;         // That it owns, or of which it has the last copy.
+  std::vector<std::string> copies;      // Of VMs that another host has, or may have.
   std::vector<std::string> templates;   // That no live host holds.
   std::vector<std::string> migrations;  // That are open, and that no live host is left to settle.
   bool may_be_more = false;             // It has not reported since etcd lost data.

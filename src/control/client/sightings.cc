@@ -112,9 +112,10 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
       continue;
     const bool at_source = sighting.record.host() == status.source();
     if (!at_source && entry.source_deleted) continue;
-    // The source has said that its copy has left the quarantine, though others keep the record
-    // open.
-    if (!at_source && entry.ending && among(entry.ending->resolved_vms())) continue;
+    // The source has said that it has no copy, though others keep the record open.
+    if (!at_source && entry.ending &&
+        (among(entry.ending->resolved_vms()) || among(entry.ending->missing_vms())))
+      continue;
     if (at_source && among(account.left_out) && has_left_destination(name, status.id(), open))
       continue;
     sighting.vm.set_state(api::Vm::UNKNOWN);
@@ -247,6 +248,16 @@ Result<std::vector<Sighting>> look_in_rosters(const Client& client,
 Result<std::vector<Sighting>> look_for(const Client& client,
                                        const std::vector<records::Vm>& records) {
   return look(client, records, /*first_look=*/true);
+}
+
+Result<std::vector<Sighting>> look_for_names(const Client& client,
+                                             const AgentClient::Names& names) {
+  std::vector<records::Vm> records;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const std::optional<records::Vm> record, client.registry().record_of(name));
+    if (record) records.push_back(*record);
+  }
+  return look_for(client, records);
 }
 
 Result<std::vector<Sighting>> survey(const Client& client, const std::vector<records::Vm>& records,

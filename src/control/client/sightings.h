@@ -24,6 +24,8 @@ struct Sighting {
 // In their order. Those that have been deleted meanwhile are left out.
 Result<std::vector<Sighting>> look_for(const Client& client,
                                        const std::vector<records::Vm>& records);
+// The same by name. Whatever else calls a VM lost goes by this, and so agrees with a listing.
+Result<std::vector<Sighting>> look_for_names(const Client& client, const AgentClient::Names& names);
 // The same for `records` that are in the order of their names. If they have more than `most_asked`
 // owners, those that are at rest are taken as their agents last published them.
 Result<std::vector<Sighting>> survey(const Client& client, const std::vector<records::Vm>& records,

@@ -166,7 +166,7 @@ Uids uids_of(const Names& names, const std::vector<Sighting>& sightings) {
 }
 
 // Each host that is told ends its VMs now, and records the event. The rest end them when they find
-// the tombstones. Gives the VMs of hosts that were told, and did not do it.
+// the tombstones. Gives the VMs that may run on until then.
 Names end_deleted(const Client& client, Orders orders, const std::vector<Sighting>& deleted) {
   for (auto& [agent, names] : orders) {
     std::erase_if(names, [&](const std::string& name) {
@@ -178,6 +178,10 @@ Names end_deleted(const Client& client, Orders orders, const std::vector<Sightin
   std::erase_if(orders, [](const auto& order) { return order.second.empty(); });
   std::vector<records::Vm> unrecorded = records_of(deleted);
   Names lingering;
+  for (const Sighting& each : deleted) {
+    if (each.owner == Sighting::Owner::kSilent && each.vm.state() != api::Vm::LOST)
+      lingering.push_back(each.record.name());
+  }
   const auto end = [&](const auto& order) {
     return order.first.delete_vms(uids_of(order.second, deleted), /*if_present=*/true);
   };

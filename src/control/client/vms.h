@@ -39,7 +39,7 @@ Result<std::vector<api::Vm>> pause_vms(const Client& client, const std::vector<s
 Result<std::vector<api::Vm>> resume_vms(const Client& client,
                                         const std::vector<std::string>& names);
 // With `force`, a VM whose host does not answer is removed from the registry. Gives those whose
-// hosts had agreed, and then failed to end them. Such a host does so when it reads of the deletion.
+// hosts are silent, or failed to end them. Such a host does so when it reads of the deletion.
 // NOT_FOUND if a name stands for another VM than the one that is `meant`.
 Result<std::vector<std::string>> delete_vms(const Client& client,
                                             const std::vector<std::string>& names, bool force,

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "control/client/migrations.h"
-#include "control/client/vms.h"
+#include "control/client/sightings.h"
 
 namespace caravan {
 namespace {
@@ -59,14 +59,17 @@ bool lags_a_commit(const Client& client, const AgentClient::Vms& held) {
   });
 }
 
-// A VM is not lost while another host may have it, from a migration that etcd has forgotten.
-void tell_unknown_from_lost(const Client& client, Remains& remains) {
-  std::vector<std::string>& lost = remains.lost_vms;
-  if (lost.empty()) return;
-  for (const api::Vm& vm : show_vms(client, lost).value_or(std::vector<api::Vm>())) {
-    if (vm.state() != api::Vm::UNKNOWN || !vm.migration().empty()) continue;
-    std::erase(lost, vm.name());
-    remains.unknown_vms.push_back(vm.name());
+// For VMs that the registry gave the host, and that it lacks. They may have moved or been deleted
+// since.
+void account_for(const Client& client, const std::vector<std::string>& absent, Remains& remains) {
+  const Result<std::vector<Sighting>> sightings = look_for_names(client, absent);
+  if (!sightings.ok()) {
+    remains.unknown_vms = absent;
+    return;
+  }
+  for (const Sighting& each : *sightings) {
+    if (each.vm.state() == api::Vm::LOST) remains.lost_vms.push_back(each.vm.name());
+    if (each.vm.state() == api::Vm::UNKNOWN) remains.unknown_vms.push_back(each.vm.name());
   }
 }
 
@@ -88,10 +91,9 @@ Result<Remains> look_once(const Client& client, const AgentClient& agent,
   for (const std::string& id : said.inbound_migrations()) {
     if (std::ranges::count(remains.migrations, id) == 0) remains.migrations.push_back(id);
   }
-  for (const std::string& vm : recorded.value_or(Names())) {
-    if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
-  }
-  tell_unknown_from_lost(client, remains);
+  Names absent = recorded.value_or(Names());
+  std::erase_if(absent, [&](const auto& vm) { return std::ranges::count(remains.vms, vm) > 0; });
+  account_for(client, absent, remains);
   return remains;
 }
 

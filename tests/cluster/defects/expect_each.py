@@ -18,7 +18,6 @@ INTERPRETERS = {".py": [sys.executable, "-B"], ".sh": ["bash"]}
 TIMED = {
     "agent-sleeps-on-after-dns-returns",
     "deep-queue-breaks-a-lent-vms-requests",
-    "drain-calls-a-vm-lost-that-another-has-just-moved",
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",
 }

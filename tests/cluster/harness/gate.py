@@ -34,6 +34,7 @@ class Gate:
         self._member = cluster.etcd.address.split(":")
         self._pattern = None
         self._holds_replies = False
+        self._callers = []
         self._open = asyncio.Event()
         self._open.set()
         address = free_address()
@@ -68,6 +69,15 @@ class Gate:
 
         self._run(act())
 
+    def hang_up(self):
+        """Breaks every connection, so that what is held is lost."""
+
+        async def act():
+            for caller in self._callers:
+                caller.transport.abort()
+
+        self._run(act())
+
     def _run(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
@@ -80,6 +90,7 @@ class Gate:
         return context
 
     async def _serve(self, requests, to_caller):
+        self._callers.append(to_caller)
         subject = dict(field for (field,) in to_caller.get_extra_info("peercert")["subject"])
         role, name = subject["organizationalUnitName"], subject["commonName"]
         identity = f"host-{name}" if role == "host" else f"{role}-{name}/operator"

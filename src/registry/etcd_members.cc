@@ -153,9 +153,18 @@ Result<EtcdMembers::Target> EtcdMembers::target_of(const std::string& url) {
 EtcdMembers::Channels EtcdMembers::channels() {
   const MutexLock lock(mutex_);
   const auto latest = security_ ? security_->credentials() : nullptr;
-  if (std::exchange(credentials_, latest) == latest && !channels_.empty()) return channels_;
-  channels_.clear();
-  for (const Target& target : targets_) channels_.push_back(dial(target));
+  if (std::exchange(credentials_, latest) != latest) channels_.clear();
+  channels_.resize(targets_.size());
+  // gRPC would wait for up to two minutes before it looked a name up again, and has no setting for
+  // that.
+  const bool looks_up = Clock::now() >= next_lookup_;
+  if (looks_up) next_lookup_ = Clock::now() + kRedial;
+  for (size_t i = 0; i < targets_.size(); ++i) {
+    if (!channels_[i] || (looks_up && !Endpoint::parse_ip(targets_[i].address.host).ok() &&
+                          channels_[i]->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE)) {
+      channels_[i] = dial(targets_[i]);
+    }
+  }
   return channels_;
 }
 
@@ -193,7 +202,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
   Instant next_start = began;
   // Second tries at members that are only slow would keep them so.
   const Duration first_silence = std::clamp(3 * last_answer_took_.load(), kRedial, kLongestRedial);
-  Instant next_redial = redial ? began + first_silence : kNever;
+  Instant next_redial = redial || unanswered_ ? began + first_silence : kNever;
   for (Patience patience; patience.lasts();) {
     if (Clock::now() >= next_start) {
       const size_t member = (first + started++) % count;
@@ -215,6 +224,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     if (ended == nullptr) continue;
     if (is_answer(ended->status)) {
       preferred_ = ended->member;
+      unanswered_ = false;
       if (redial)
         last_answer_took_ = ended->channel == to_members[first] ? Clock::now() - began : 0s;
       if (security_) security_->note_etcd(peer_certificate(ended->context.auth_context().get()));
@@ -238,6 +248,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     next_start = Clock::now() + (started % count == 0 ? pauses.next() : 0s);
   }
   if (redial) last_answer_took_ = 0s;
+  unanswered_ = trouble.error_code() == grpc::DEADLINE_EXCEEDED;
   return explain(trouble);
 }
 

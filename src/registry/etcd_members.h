@@ -30,7 +30,8 @@ class EtcdMembers {
 
   // Starts with the member that answered last. Silence cannot tell a slow member from a frozen one,
   // so after a while the next is asked as well, and the first answer counts: a request may run more
-  // than once. With `redial`, a member that stays silent is also tried on a new connection.
+  // than once. With `redial`, or after a call that had no answer at all, a member that stays silent
+  // is also tried on a new connection.
   //
   // A failure that the registry means as its answer comes through, and so does the refusal of a
   // person's certificate, as PERMISSION_DENIED. Any other is UNAVAILABLE, and names its cause.
@@ -48,7 +49,7 @@ class EtcdMembers {
       : urls_(urls), security_(std::move(security)) {}
 
   static Result<Target> target_of(const std::string& url);
-  // They are made afresh when the credentials change.
+  // They are made afresh when the credentials change, and while a name leads nowhere.
   Channels channels();
   std::shared_ptr<grpc::Channel> dial(const Target& target) const;
   bool may_redial();
@@ -63,6 +64,8 @@ class EtcdMembers {
   // A handshake costs a member more than many calls, so one that is slow must get ever fewer.
   Backoff redials_ GUARDED_BY(mutex_){8s, 60s};
   Instant next_redial_ GUARDED_BY(mutex_);
+  Instant next_lookup_ GUARDED_BY(mutex_);
+  std::atomic<bool> unanswered_ = false;
   std::atomic<size_t> preferred_ = 0;
   // Of the last call with `redial`, if its first try was answered.
   std::atomic<Duration> last_answer_took_{0s};

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include <climits>
 #include "base/check.h"
 #include "security/dialling.h"
 #include "security/x509.h"
@@ -130,6 +131,14 @@ std::shared_ptr<grpc::ChannelCredentials> credentials_to_reach(const Security& s
   return tls::TlsCredentials(options);
 }
 
+std::shared_ptr<grpc::Channel> dial_agent(const Security& security, const std::string& host,
+                                          const std::string& address,
+                                          grpc::ChannelArguments arguments) {
+  arguments.SetSslTargetNameOverride(host);
+  return channel_to(HostPort::parse(address).value_or(HostPort{"0.0.0.0"}),
+                    credentials_to_reach(security, host), arguments);
+}
+
 }  // namespace
 
 std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security& security) {
@@ -170,10 +179,13 @@ grpc::ChannelArguments direct_channel_arguments(Duration ping_interval, Duration
 
 std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const std::string& host,
                                                 const std::string& address) {
-  grpc::ChannelArguments arguments = direct_channel_arguments(kAgentPingInterval);
-  arguments.SetSslTargetNameOverride(host);
-  return channel_to(HostPort::parse(address).value_or(HostPort{"0.0.0.0"}),
-                    credentials_to_reach(security, host), arguments);
+  return dial_agent(security, host, address, direct_channel_arguments(kAgentPingInterval));
+}
+
+std::shared_ptr<grpc::Channel> channel_for_upload(const Security& security, const std::string& host,
+                                                  const std::string& address) {
+  constexpr std::chrono::milliseconds kNoPings(INT_MAX);
+  return dial_agent(security, host, address, direct_channel_arguments(kNoPings));
 }
 
 std::string calling_operator(const Security& security, const grpc::ServerContext& context) {

@@ -34,6 +34,9 @@ grpc::ChannelArguments direct_channel_arguments(Duration ping_interval, Duration
 // fail with UNAVAILABLE within 5 s of the agent falling silent.
 std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const std::string& host,
                                                 const std::string& address);
+// The same with no pings, which would wait behind an upload's bytes. Its user must watch the agent.
+std::shared_ptr<grpc::Channel> channel_for_upload(const Security& security, const std::string& host,
+                                                  const std::string& address);
 
 // The name of whoever made a call to a server with those credentials.
 std::string calling_operator(const Security& security, const grpc::ServerContext& context);

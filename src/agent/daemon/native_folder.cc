@@ -64,8 +64,37 @@ Status write_and_sync(const fs::path& path, uint64_t size,
 
 }  // namespace
 
+class NativeFolder::Call {
+ public:
+  explicit Call(NativeFolder& folder, uint64_t bytes = 0) : folder_(folder) {
+    constexpr Duration kPatience = 20s;
+    constexpr Duration kSlowestByte = 100ns;  // 10 MB/s.
+    const MutexLock lock(folder_.mutex_);
+    // It may have to wait for those that are under way.
+    const Instant due = Clock::now() + kPatience;
+    const Instant latest =
+        folder_.calls_due_.empty() ? due : std::max(due, *folder_.calls_due_.rbegin());
+    due_ = folder_.calls_due_.insert(latest + kSlowestByte * static_cast<int64_t>(bytes));
+  }
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call() {
+    const MutexLock lock(folder_.mutex_);
+    folder_.calls_due_.erase(due_);
+  }
+
+ private:
+  NativeFolder& folder_;
+  std::multiset<Instant>::iterator due_;
+};
+
+bool NativeFolder::hangs() const {
+  const MutexLock lock(mutex_);
+  return !calls_due_.empty() && Clock::now() > *calls_due_.begin();
+}
+
 NativeFolder::NativeFolder(const fs::path& path)
-    : path_(fs::absolute(path)), lock_(path_, O_RDONLY | O_DIRECTORY) {
+    : path_(absolute_path(path)), lock_(path_, O_RDONLY | O_DIRECTORY) {
   if (!lock_.hold().ok()) return;
   for (const std::string& file : files_in(path_).value_or(std::vector<std::string>())) {
     if (file.ends_with(kDraft)) ::unlink((path_ / file).c_str());
@@ -73,6 +102,7 @@ NativeFolder::NativeFolder(const fs::path& path)
 }
 
 Result<std::vector<std::string>> NativeFolder::list() {
+  const Call call(*this);
   RETURN_IF_ERROR(lock_.hold());
   ASSIGN_OR_RETURN(std::vector<std::string> files, files_in(path_));
   std::erase_if(files, [](const std::string& file) { return file.ends_with(kDraft); });
@@ -80,6 +110,7 @@ Result<std::vector<std::string>> NativeFolder::list() {
 }
 
 Status NativeFolder::read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) {
+  const Call call(*this, bytes.size());
   RETURN_IF_ERROR(lock_.hold());
   const fs::path path = path_ / file;
   ASSIGN_OR_RETURN(const Fd from, open_file(path, O_RDONLY | O_NONBLOCK));
@@ -96,6 +127,7 @@ Status NativeFolder::read(const std::string& file, uint64_t offset, std::span<st
 
 // The kernel drops only pages that are clean.
 Status NativeFolder::uncache(const std::string& file) {
+  const Call call(*this);
   const fs::path path = path_ / file;
   ASSIGN_OR_RETURN(const Fd cached, open_file(path, O_RDONLY | O_NONBLOCK));
   if (::sync_file_range(cached.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0)
@@ -106,6 +138,7 @@ Status NativeFolder::uncache(const std::string& file) {
 
 Status NativeFolder::write(const std::string& file, uint64_t size,
                            std::span<const Extent> extents) {
+  const Call call(*this, size);
   RETURN_IF_ERROR(make_durable_folder(path_));
   RETURN_IF_ERROR(lock_.hold());
   const std::string draft = file + kDraft;
@@ -116,6 +149,7 @@ Status NativeFolder::write(const std::string& file, uint64_t size,
 }
 
 Status NativeFolder::rename(const std::string& from, const std::string& to) {
+  const Call call(*this);
   RETURN_IF_ERROR(lock_.hold());
   if (std::rename((path_ / from).c_str(), (path_ / to).c_str()) != 0)
     return os_error("cannot rename {}", (path_ / from).string());
@@ -123,6 +157,7 @@ Status NativeFolder::rename(const std::string& from, const std::string& to) {
 }
 
 Status NativeFolder::remove(const std::string& file) {
+  const Call call(*this);
   RETURN_IF_ERROR(lock_.hold());
   const fs::path path = path_ / file;
   // On a read-only file system, unlink fails even for a file that is not there.

@@ -2,8 +2,11 @@
 
 #include <filesystem>
 
+#include <set>
 #include "agent/daemon/path_lock.h"
 #include "agent/host/folder.h"
+#include "base/clock.h"
+#include "base/mutex.h"
 
 namespace caravan {
 
@@ -20,10 +23,15 @@ class NativeFolder final : public Folder {
   Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& file) override;
+  bool hangs() const override;
 
  private:
+  class Call;
+
   const std::filesystem::path path_;
   PathLock lock_;
+  mutable Mutex mutex_;
+  std::multiset<Instant> calls_due_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

@@ -17,6 +17,7 @@
 #include "hypervisor/simulated/scenario/workload_spec.h"
 #include "security/api_server.h"
 #include "security/grpc_security.h"
+#include "security/signs.h"
 
 namespace caravan {
 namespace {
@@ -181,6 +182,8 @@ grpc::Status Service::record(const Context* context, Deed deed, grpc::Status out
 
 grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* reply) {
   return serve(context, reply, [&] {
+    if (context != nullptr && templates_->disk_hangs())
+      context->AddTrailingMetadata(kDiskHangs, "1");
     {
       // An operator who has just seen a drain end expects its frames to be gone.
       const Locked locked(host_->lock);

@@ -201,7 +201,8 @@ Status send_template(Templates& templates, Stream& stream, bool busy) {
   RETURN_IF_ERROR(check_bandwidth(request.bandwidth_bits_per_s()));
   wire::TemplateReply reply;
   if (busy) {
-    reply.set_busy(true);
+    // Those who have the places may be waiting for the disk, and so never leave them.
+    templates.disk_hangs() ? reply.set_refusal("its disk hangs") : reply.set_busy(true);
     return say(stream, reply);
   }
   if (request.only_check()) return send_verdict(templates, stream, request);

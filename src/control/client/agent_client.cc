@@ -10,6 +10,7 @@
 #include "registry/deletion.h"
 #include "registry/validation.h"
 #include "security/grpc_security.h"
+#include "security/signs.h"
 
 namespace caravan {
 namespace {
@@ -18,6 +19,8 @@ namespace {
 // large host, and the making of VMs or templates writes or fetches their memory.
 constexpr uint64_t kWalkBytes = 2 * kGiB;
 constexpr uint64_t kMakingBytes = 32 * kGiB;
+// Each piece of an upload that has gone out is a sign of progress, even on a narrow link.
+constexpr size_t kPieceBytes = 64 * kKiB;
 
 // A host's words reach the operator's terminal directly, as well as through etcd. An enum's value
 // that we lack is let through, since the agent may be newer than we are.
@@ -92,21 +95,27 @@ Duration allowance_to_check(const auto& templates) {
 Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to,
               Watchdog& watchdog) {
   while (true) {
-    api::TemplatePiece piece;
-    ASSIGN_OR_RETURN(*piece.mutable_data(), pages());
-    if (piece.data().empty() || !watchdog.await([&] { return to.Write(piece); })) return ok();
+    ASSIGN_OR_RETURN(const std::string data, pages());
+    if (data.empty()) return ok();
+    for (size_t done = 0; done < data.size(); done += kPieceBytes) {
+      api::TemplatePiece piece;
+      piece.set_data(data.substr(done, kPieceBytes));
+      if (!watchdog.await([&] { return to.Write(piece); })) return ok();
+    }
   }
 }
 
 }  // namespace
 
 AgentClient::AgentClient(std::string host, std::string address,
-                         std::shared_ptr<grpc::Channel> channel, std::string version)
+                         std::shared_ptr<grpc::Channel> channel, std::string version,
+                         Security security)
     : host_(std::move(host)),
       address_(std::move(address)),
       version_(std::move(version)),
       channel_(std::move(channel)),
-      stub_(api::Agent::NewStub(channel_)) {}
+      stub_(api::Agent::NewStub(channel_)),
+      security_(std::move(security)) {}
 
 // A call hears of a broken connection a moment before its channel does.
 bool AgentClient::is_silence(const grpc::Status& status) const {
@@ -129,6 +138,7 @@ Status AgentClient::explain(const grpc::Status& status) const {
 Status AgentClient::ask(const Call& call) const {
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kAnswerTimeout);
+  const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
   return explain(call(context));
 }
 
@@ -138,16 +148,33 @@ AgentClient AgentClient::within(Duration limit) const {
   return hasty;
 }
 
-Status AgentClient::conclude(const grpc::Status& status, Duration limit, Effect effect) const {
-  const Status said =
-      status.error_code() == grpc::DEADLINE_EXCEEDED
-          ? error(Code::kUnavailable,
-                  "host {} has not finished its work after {}: see whether its disk hangs", host_,
-                  format_duration(limit))
-          : explain(status);
-  if (effect == Effect::kNone || !is_silence(status) ||
-      status.error_message().starts_with("failed to connect"))
-    return said;
+AgentClient AgentClient::until(std::stop_token stop) const {
+  AgentClient stoppable = *this;
+  stoppable.stop_ = std::move(stop);
+  return stoppable;
+}
+
+Status AgentClient::connect() const {
+  const auto deadline = std::chrono::system_clock::now() + std::min<Duration>(most_, 5s);
+  for (auto state = channel_->GetState(true); state != GRPC_CHANNEL_READY;
+       state = channel_->GetState(true)) {
+    if (state == GRPC_CHANNEL_TRANSIENT_FAILURE || !channel_->WaitForStateChange(state, deadline))
+      return get_host().status();  // For the reason.
+  }
+  return ok();
+}
+
+Status AgentClient::conclude(const grpc::Status& status, Duration limit, Effect effect,
+                             const Status& verdict) const {
+  Status said = explain(status);
+  if (status.error_code() == grpc::DEADLINE_EXCEEDED) {
+    said = verdict.ok()
+               ? error(Code::kUnavailable,
+                       "host {} has not finished its work after {}: see whether its disk hangs",
+                       host_, format_duration(limit))
+               : Status(Code::kUnavailable, verdict.message());
+  }
+  if (effect == Effect::kNone || !is_silence(status)) return said;
   return error(Code::kUnavailable,
                "{}; it may have carried out the order all the same, or yet do so",
                message_of(said));
@@ -155,20 +182,42 @@ Status AgentClient::conclude(const grpc::Status& status, Duration limit, Effect 
 
 Status AgentClient::work(const Call& call, Duration limit, Effect effect) const {
   RETURN_IF_ERROR(check_same_api(host_, version_));
+  if (effect == Effect::kChange) RETURN_IF_ERROR(connect());
   limit = std::min(limit, most_);
   grpc::ClientContext context;
+  const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
   context.set_deadline(std::chrono::system_clock::now() + limit);
   return conclude(call(context), limit, effect);
 }
 
-Status AgentClient::stream(const StreamCall& call, Duration limit, Effect effect) const {
+Status AgentClient::stream(const StreamCall& call, Duration limit, Effect effect,
+                           const Watchdog::Pulse& pulse) const {
   RETURN_IF_ERROR(check_same_api(host_, version_));
+  if (effect == Effect::kChange) RETURN_IF_ERROR(connect());
   limit = std::min(limit, most_);
   grpc::ClientContext context;
-  Watchdog watchdog(context, limit);
+  const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
+  Watchdog watchdog(context, limit, pulse);
   grpc::Status status = call(context, watchdog);
   if (!status.ok() && watchdog.has_fired()) status = {grpc::DEADLINE_EXCEEDED, ""};
-  return conclude(status, limit, effect);
+  return conclude(status, limit, effect, watchdog.verdict());
+}
+
+Status AgentClient::make(const StreamCall& call, Duration limit, Effect effect) const {
+  return stream(call, limit, effect,
+                [this](const std::stop_token& stop) { return feel_pulse(stop); });
+}
+
+Status AgentClient::feel_pulse(const std::stop_token& stop) const {
+  grpc::ClientContext context;
+  const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+  context.set_deadline(std::chrono::system_clock::now() + allowance_for());
+  api::Host host;
+  const grpc::Status status = stub_->GetHost(&context, {}, &host);
+  if (is_silence(status)) return explain(status);
+  if (!context.GetServerTrailingMetadata().contains(kDiskHangs)) return ok();
+  return error(Code::kDeadlineExceeded, "host {} cannot finish its work, since its disk hangs",
+               host_);
 }
 
 template <typename Request, typename Reply>
@@ -258,7 +307,8 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
   api::Template reply;
   Status read;
   const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
-    const auto writer = stub_->CreateTemplate(&context, &reply);
+    Stub stub(pages ? channel_for_upload(security_, host_, address_) : channel_);
+    const auto writer = stub.CreateTemplate(&context, &reply);
     api::TemplatePiece first;
     *first.mutable_header() = header;
     first.set_id(id);
@@ -270,8 +320,8 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
     });
   };
   const Status sent =
-      stream(call, allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
-             Effect::kChange);
+      make(call, allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
+           Effect::kChange);
   RETURN_IF_ERROR(read);
   RETURN_IF_ERROR(sent);
   return sanitized(std::move(reply));
@@ -281,14 +331,13 @@ Result<api::Template> AgentClient::fetch_template(const api::FetchTemplateReques
                                                   uint64_t pages,
                                                   const std::stop_token& stop) const {
   api::Template reply;
-  const auto call = [&](grpc::ClientContext& context) {
-    const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
-    return stub_->FetchTemplate(&context, request, &reply);
+  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
+    return watchdog.await([&] { return stub_->FetchTemplate(&context, request, &reply); });
   };
   const double half_limit = static_cast<double>(request.bandwidth_bits_per_s()) / 16;
   const double rate =
       half_limit > 0 ? std::min(half_limit, kSlowestLinkBytesPerS) : kSlowestLinkBytesPerS;
-  RETURN_IF_ERROR(work(call, allowance_for(pages * kPageBytes, rate)));
+  RETURN_IF_ERROR(until(stop).make(call, allowance_for(pages * kPageBytes, rate), Effect::kNone));
   return sanitized(std::move(reply));
 }
 
@@ -326,25 +375,26 @@ Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& re
 
 Result<AgentClient::Made> AgentClient::create_with_uids(
     const api::CreateVmsRequest& request) const {
-  constexpr size_t kPieceBytes = kMiB;
-  if (request.ByteSizeLong() > kPieceBytes) {
+  api::VmList reply;
+  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
+    if (request.ByteSizeLong() <= kPieceBytes)
+      return watchdog.await([&] { return stub_->CreateVms(&context, request, &reply); });
     const std::string bytes = request.SerializeAsString();
-    api::VmList reply;
-    const auto call = [&](grpc::ClientContext& context) {
-      const auto writer = stub_->CreateVmsInPieces(&context, &reply);
-      api::RequestPiece piece;
-      for (size_t done = 0; !piece.last(); done += kPieceBytes) {
-        piece.set_data(bytes.substr(done, kPieceBytes));
-        piece.set_last(done + kPieceBytes >= bytes.size());
-        if (!writer->Write(piece)) break;  // The call's status will say why.
-      }
+    Stub stub(channel_for_upload(security_, host_, address_));
+    const auto writer = stub.CreateVmsInPieces(&context, &reply);
+    api::RequestPiece piece;
+    for (size_t done = 0; !piece.last(); done += kPieceBytes) {
+      piece.set_data(bytes.substr(done, kPieceBytes));
+      piece.set_last(done + kPieceBytes >= bytes.size());
+      if (!watchdog.await([&] { return writer->Write(piece); })) break;  // Its status will say why.
+    }
+    return watchdog.await([&] {
       writer->WritesDone();
       return writer->Finish();
-    };
-    RETURN_IF_ERROR(work(call, allowance_for(kMakingBytes), Effect::kChange));
-    return to_made(sanitized(std::move(reply)));
-  }
-  return to_made(order(&Stub::CreateVms, request, allowance_for(kMakingBytes)));
+    });
+  };
+  RETURN_IF_ERROR(make(call, allowance_for(kMakingBytes), Effect::kChange));
+  return to_made(sanitized(std::move(reply)));
 }
 
 Result<AgentClient::Vms> AgentClient::resume_made(const Uids& vms) const {
@@ -422,8 +472,7 @@ Result<api::Census> AgentClient::survey(const Names& staying) const {
 Result<api::Migration> AgentClient::start_migration(
     const api::StartMigrationRequest& request) const {
   RETURN_IF_ERROR(check_same_api(host_, version_));
-  // A call that fails does not say whether it was sent, so the way is tried with a harmless one.
-  if (channel_->GetState(false) != GRPC_CHANNEL_READY) RETURN_IF_ERROR(get_host().status());
+  RETURN_IF_ERROR(connect());
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + allowance_for());
   api::Migration started;

@@ -15,6 +15,7 @@
 #include "base/status.h"
 #include "control/client/deadline.h"
 #include "proto/agent.grpc.pb.h"
+#include "security/credentials.h"
 
 namespace caravan {
 
@@ -41,11 +42,13 @@ class AgentClient {
   using PageSource = std::function<Result<std::string>()>;
 
   AgentClient(std::string host, std::string address, std::shared_ptr<grpc::Channel> channel,
-              std::string version = "");
+              std::string version = "", Security security = nullptr);
 
   const std::string& host() const { return host_; }
   // The same agent, for a caller who can allow no work more than `limit`.
   AgentClient within(Duration limit) const;
+  // The same agent, whose calls are cancelled at `stop`.
+  AgentClient until(std::stop_token stop) const;
 
   // Questions.
   Result<api::Host> get_host() const;
@@ -112,8 +115,15 @@ class AgentClient {
   Status ask(const Call& call) const;
   Status work(const Call& call, Duration limit, Effect effect = Effect::kNone) const;
   // `limit` is for each wait that `call` has the watchdog time.
-  Status stream(const StreamCall& call, Duration limit, Effect effect = Effect::kNone) const;
-  Status conclude(const grpc::Status& status, Duration limit, Effect effect) const;
+  Status stream(const StreamCall& call, Duration limit, Effect effect = Effect::kNone,
+                const Watchdog::Pulse& pulse = {}) const;
+  // A stream that may take hours, and so ends as soon as the agent's disk hangs.
+  Status make(const StreamCall& call, Duration limit, Effect effect) const;
+  Status feel_pulse(const std::stop_token& stop) const;
+  // Nothing has been sent if this fails. A call that fails does not tell.
+  Status connect() const;
+  Status conclude(const grpc::Status& status, Duration limit, Effect effect,
+                  const Status& verdict = {}) const;
   bool is_silence(const grpc::Status& status) const;
   Status explain(const grpc::Status& status) const;
   template <typename Request, typename Reply>
@@ -131,6 +141,8 @@ class AgentClient {
   std::string version_;  // As it has recorded that. See release.h.
   std::shared_ptr<grpc::Channel> channel_;
   std::shared_ptr<Stub> stub_;
+  Security security_;
+  std::stop_token stop_;
   Duration most_ = Duration::max();
 };
 

@@ -9,8 +9,10 @@
 #include <optional>
 #include <thread>
 
+#include <functional>
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "base/status.h"
 
 namespace caravan {
 
@@ -28,7 +30,11 @@ inline Duration allowance_for(uint64_t bytes = 0, double bytes_per_s = kSlowestD
 // one, as when the reader of a dump pauses.
 class Watchdog {
  public:
-  Watchdog(grpc::ClientContext& context, Duration limit);
+  // Asks on the side whether the call can still get anywhere. UNAVAILABLE counts only if it lasts
+  // while no wait ends either, since the call's own bytes may be filling the link.
+  using Pulse = std::function<Status(const std::stop_token&)>;
+
+  Watchdog(grpc::ClientContext& context, Duration limit, Pulse pulse = {});
 
   // Cancels the call if `wait` takes longer than the limit.
   auto await(const auto& wait) {
@@ -38,14 +44,18 @@ class Watchdog {
     return result;
   }
   bool has_fired() const;
+  Status verdict() const;  // The pulse's failure, if that is why it has.
 
  private:
   void set_due(std::optional<Instant> due);
   void watch(grpc::ClientContext& context, const std::stop_token& stop);
 
   const Duration limit_;
+  const Pulse pulse_;
   mutable Mutex mutex_;
   std::optional<Instant> due_ GUARDED_BY(mutex_);
+  Instant alive_at_ GUARDED_BY(mutex_) = Clock::now();
+  Status verdict_ GUARDED_BY(mutex_);
   bool fired_ GUARDED_BY(mutex_) = false;
   std::condition_variable_any idle_;
   std::jthread thread_;

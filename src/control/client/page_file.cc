@@ -15,8 +15,10 @@ Result<PageFile> PageFile::open(const std::filesystem::path& path) {
   std::error_code failure;
   const uint64_t bytes = std::filesystem::file_size(path, failure);
   if (failure) {
-    return invalid("cannot read {}: {}; it must be a regular file", path.string(),
-                   failure.message());
+    const Status unread = as_invalid(with_errno(failure.value(), "cannot read " + path.string()));
+    return absl::IsInvalidArgument(unread)
+               ? invalid("{}; it must be a regular file", message_of(unread))
+               : unread;
   }
   if (bytes == 0) return invalid("{} is empty, so it has no pages to give", path.string());
   Result<Fd> file = open_file(path, O_RDONLY);

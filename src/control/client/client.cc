@@ -77,7 +77,7 @@ Result<AgentClient> Client::agent(const std::string& host) const {
 
 AgentClient Client::agent(const std::string& host, const std::string& address,
                           const std::string& version) const {
-  return {host, address, channels_->to(security_, host, address), version};
+  return {host, address, channels_->to(security_, host, address), version, security_};
 }
 
 }  // namespace caravan

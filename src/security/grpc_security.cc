@@ -9,7 +9,6 @@
 #include <utility>
 #include <vector>
 
-#include <climits>
 #include "base/check.h"
 #include "security/dialling.h"
 #include "security/x509.h"
@@ -184,8 +183,10 @@ std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const 
 
 std::shared_ptr<grpc::Channel> channel_for_upload(const Security& security, const std::string& host,
                                                   const std::string& address) {
-  constexpr std::chrono::milliseconds kNoPings(INT_MAX);
-  return dial_agent(security, host, address, direct_channel_arguments(kNoPings));
+  grpc::ChannelArguments arguments = direct_channel_arguments(24h);
+  // This is also how long TCP may get nowhere. No cancel ends a write that waits for its socket.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, in_ms(15s));
+  return dial_agent(security, host, address, arguments);
 }
 
 std::string calling_operator(const Security& security, const grpc::ServerContext& context) {

@@ -1,0 +1,64 @@
+"""A command ends unless its own work shows progress, and goes on for as long as that does."""
+
+import contextlib
+import os
+import shutil
+
+import pytest
+from faults.network import Namespace, why_unavailable
+from harness import BIN, FAILED, MIB, Cli, wait_until
+from test_hung_disk import run_to_end
+from test_templates import draft_of, file_of
+
+
+def test_a_creation_whose_process_stands_still_fails_and_blocks_no_drain(cluster, tmp_path):
+    a, _ = cluster.add_hosts("a", "b")
+    guest = tmp_path / "caravan-guest"
+    guest.write_text("#!/bin/sh\nkill -STOP $$\n")
+    guest.chmod(0o755)
+    a.kill_agent()
+    a.use(Cli(program=shutil.copy(BIN / "caravan", tmp_path), **cluster.cli.environment))
+    a.start()
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    code, log = run_to_end(cluster, "vm", "create", "vm", "--host", "a", "--template", "t")
+    assert code == FAILED and "stood still" in log, log
+    cluster.cli("drain", "a", "--to", "b")
+
+
+def test_a_creation_ends_when_its_hosts_disk_hangs(cluster):
+    a, b = cluster.add_hosts("a", "b")
+    cluster.cli("template", "create", "t", "--host", "b", "--size", "1MiB")
+    (a.state_dir / "templates").mkdir(exist_ok=True)
+    os.mkfifo(draft_of(a.state_dir / "templates" / file_of(b, "t").name))
+    code, log = run_to_end(cluster, "vm", "create", "vm", "--host", "a", "--template", "t")
+    assert code == FAILED and "its disk hangs" in log, log
+
+
+@pytest.fixture
+def narrow():
+    """A function that gives the test's own network a rate, and a queue of some length."""
+    if reason := why_unavailable():
+        pytest.skip(reason)
+    with contextlib.closing(Namespace()) as namespace, namespace.entered():
+        namespace.run("ip link set lo mtu 1500")
+        shaper = "tc qdisc add dev lo root tbf rate {} burst 32kb latency {}"
+        yield lambda rate, queue: namespace.run(shaper.format(rate, queue))
+
+
+def test_a_slow_upload_is_not_taken_for_a_dead_agent(narrow, cluster, tmp_path):
+    cluster.add_host("a")
+    narrow("768kbit", "500ms")
+    (tmp_path / "image").write_bytes(os.urandom(MIB))
+    cluster.cli("template", "create", "t", "--host", "a", "--from", tmp_path / "image")
+
+
+def test_an_upload_ends_when_its_agent_freezes(narrow, cluster, tmp_path):
+    a = cluster.add_host("a")
+    narrow("2mbit", "10ms")
+    (tmp_path / "image").write_bytes(os.urandom(32 * MIB))
+    words = ("template", "create", "t", "--host", "a", "--from", tmp_path / "image")
+    with cluster.cli.daemon(tmp_path / "upload", *words) as upload:
+        wait_until(lambda: a.show()["frames_used"] > 0, "the upload to begin")
+        a.freeze()
+        wait_until(lambda: not upload.running(), "the upload to end")
+        assert upload.exit_code() == FAILED and "does not answer" in upload.log()

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <optional>
 
+#include "base/insist.h"
 #include "base/number.h"
 
 namespace caravan {
@@ -80,7 +81,9 @@ Endpoint Endpoint::of(const sockaddr& address) {
 
 Endpoint Endpoint::of_socket(const Fd& socket) {
   SocketAddress address;
-  ::getsockname(socket.get(), address.get(), &address.size);
+  insist("get a socket's address", [&] {
+    return ::getsockname(socket.get(), address.get(), &address.size) == 0 || errno != ENOBUFS;
+  });
   return of(*address.get());
 }
 

@@ -13,6 +13,7 @@
 #include <system_error>
 #include <thread>
 
+#include <unistd.h>
 #include "base/list.h"
 #include "cli/command_line.h"
 #include "cli/vocabulary.h"
@@ -32,8 +33,15 @@ Status start_grpc() {
   // So its log is off. Set GRPC_VERBOSITY to see it when you debug a connection; the gain was not
   // measured. No journal entry discusses it.
   if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
+  // It aborts if the kernel refuses it the descriptors that it polls with.
+  const auto usual = std::signal(SIGABRT, [](int) {
+    constexpr std::string_view kWords = "caravan: cannot start gRPC: too many files are open\n";
+    std::ignore = ::write(STDERR_FILENO, kWords.data(), kWords.size());
+    std::_Exit(static_cast<int>(Exit::kFailed));
+  });
   [[gnu::used]] static const auto* const idle =
       new auto(grpc::CreateChannel("ipv4:127.0.0.1:1", grpc::InsecureChannelCredentials()));
+  std::signal(SIGABRT, usual);
   try {
     std::thread([] {}).join();
     return ok();

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <atomic>
-#include <future>
 #include <map>
 #include <thread>
 
 #include "base/notifier.h"
+#include "base/threads.h"
 #include "security/dialling.h"
 #include "security/grpc_security.h"
 
@@ -34,13 +34,11 @@ Result<std::shared_ptr<grpc::Channel>> channel_to_member(const std::string& url,
 }
 
 std::vector<View> describe_all(const std::vector<std::string>& urls, const Security& security) {
-  std::vector<std::future<View>> answers;
-  for (const std::string& url : urls) {
-    answers.push_back(
-        std::async(std::launch::async, [&] { return MemberClient(url, security).describe(); }));
-  }
-  std::vector<View> views;
-  for (std::future<View>& answer : answers) views.push_back(answer.get());
+  std::vector<View> views(urls.size());
+  std::vector<Task> askers;
+  for (size_t i = 0; i < urls.size(); ++i)
+    askers.emplace_back([&, i] { views[i] = MemberClient(urls[i], security).describe(); });
+  askers.clear();
   return views;
 }
 
@@ -129,7 +127,7 @@ std::vector<View> with_the_rest(std::vector<View> views, const Security& securit
 Status drain(grpc::ClientContext& context, grpc::ClientReader<Chunk>& stream, const Sink& sink) {
   std::atomic<int> idle_s = 0;
   Notifier over;
-  const std::jthread watching([&] {
+  const std::jthread watching = own_thread([&] {
     while (over.wait(1s) && ++idle_s <= kStallSeconds) continue;
     context.TryCancel();
   });

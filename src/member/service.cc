@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/threads.h"
 #include "member/agreement.h"
 #include "proto/member.grpc.pb.h"
 #include "registry/generation.h"
@@ -35,7 +36,9 @@ class Service final : public Member::Service {
   grpc::Status Snapshot(Context*, const Nothing*, grpc::ServerWriter<Chunk>* stream) override {
     return serve({Role::kOperator}, [&] {
       RETURN_IF_ERROR(server_.admit_after_roll_call().status());
-      auto checked = std::async(std::launch::async, [&] { return check_data(); });
+      std::promise<Status> verdict;
+      std::future<Status> checked = verdict.get_future();
+      const Task checking([&] { verdict.set_value(check_data()); });
       // The caller gives up a stream that stalls.
       while (checked.wait_for(1s) != std::future_status::ready) stream->Write(Chunk());
       RETURN_IF_ERROR(checked.get());

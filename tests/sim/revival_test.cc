@@ -1,5 +1,6 @@
 // A revival meets the tombstone of its VM, or the loss of etcd.
 
+#include "agent/host/dump.h"
 #include "agent/host/reconciler.h"
 #include "base/testing.h"
 #include "registry/keys.h"
@@ -75,6 +76,16 @@ TEST_F(Revival, IsNotEndedByATombstoneThatWasReadBeforeIt) {
   AWAIT(looked);
   EXPECT_TRUE(copy(vms[0], destination).is(Standing::kResident));
   source.restart();
+}
+
+TEST_F(Revival, IsAdvisedAtOnceToWhoeverDumpsTheVm) {
+  Host& host = destination.agent().host();
+  const auto dumped = std::make_shared<std::optional<Status>>();
+  host.platform.spawn("dump", [&host, dumped, name = vms[0]] {
+    *dumped = dump_vm(host, name, [](const api::Chunk&) { return true; });
+  });
+  ASSERT_TRUE(world.await([&] { return dumped->has_value(); }, 1s, 1ms));
+  EXPECT_THAT(message_of(**dumped), testing::HasSubstr("caravan vm revive"));
 }
 
 }  // namespace

@@ -15,6 +15,8 @@
 #include "base/clock.h"
 #include "base/process.h"
 #include "base/random.h"
+#include "base/socket.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "control/fleet/hook_processes.h"
 #include "registry/validation.h"
@@ -66,11 +68,11 @@ using Limit = std::function<Duration()>;
 // False if the process has not ended within `patience`.
 bool follow(Tail& tail, pid_t child, const Limit& patience) {
   constexpr Duration kLookInterval = 100ms;
-  const Result<Fd> process = watch_process(child);
-  if (!process.ok()) return patience() == Duration::max();
-  pollfd ended{.fd = process->get(), .events = POLLIN};
-  for (const Instant began = Clock::now(); ::poll(&ended, 1, kLookInterval / 1ms) <= 0;
-       tail.catch_up()) {
+  const auto has_ended = [&] {
+    const Result<Fd> process = watch_process(child);
+    return wait_for(process.ok() ? process->get() : -1, POLLIN, kLookInterval);
+  };
+  for (const Instant began = Clock::now(); !has_ended(); tail.catch_up()) {
     if (Clock::now() - began >= patience()) return false;
   }
   return true;
@@ -110,14 +112,15 @@ Status run_and_follow(const std::vector<std::string>& command, const std::string
   Tail tail(output, on_line);
   const bool overdue = child.ok() && !follow(tail, *child, limit);
   if (overdue) stop(tail, {*child, mark});
-  const int code = child.ok() ? wait_for_exit(*child) : 0;
+  if (overdue) start_thread([hook = *child] { wait_for_exit(hook); });  // It may never end.
+  const int code = child.ok() && !overdue ? wait_for_exit(*child) : 0;
   // Something that the hook has left running may keep the pipe open.
   pollfd pipe{.fd = reading.get()};
   const Duration patience = ::poll(&pipe, 1, 0) > 0 ? Duration::max() : 1s;
   if (follow(tail, relay, [&] { return patience; })) {
     wait_for_exit(relay);
   } else {
-    std::thread(wait_for_exit, relay).detach();
+    start_thread([relay] { wait_for_exit(relay); });
   }
   tail.catch_up();
   tail.end_line();

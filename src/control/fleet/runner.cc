@@ -11,6 +11,7 @@
 #include "base/mutex.h"
 #include "base/process.h"
 #include "base/random.h"
+#include "base/threads.h"
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
 #include "control/fleet/cordon.h"
@@ -290,10 +291,10 @@ class Runner {
     std::vector<std::string> lodgers;
     if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
       lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
-    std::unique_ptr<Stocking> stocking;
+    std::shared_ptr<Stocking> stocking;
     if (host.step() == RollHost::DRAINING) stocking = stocker_.before_drain(stored_.roll, host);
-    tasks_[host.name()] = std::jthread(
-        [this, task, emptied, fresh, lodgers, stocking = std::move(stocking)]() mutable {
+    tasks_[host.name()] =
+        own_thread([this, task, emptied, fresh, lodgers, stocking = std::move(stocking)]() mutable {
           while (stocking && !stocking->over() && directive_ == Directive::kGoOn)
             std::this_thread::sleep_for(10ms);
           stocking.reset();

@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include <absl/cleanup/cleanup.h>
+#include <sys/mount.h>
 #include "base/testing.h"
 #include "base/units.h"
 #include "hypervisor/memory/frame_store.h"
@@ -49,6 +51,27 @@ TEST_F(StoreFile, AnEarlierOneIsUsedAgainThoughTheCapHasChanged) {
     must(FrameStore::create(kFrames, path_).status());
     EXPECT_TRUE(contents() == std::string((kFrames + 1) * kPageBytes, '\0'));
   }
+}
+
+TEST_F(StoreFile, FreeFramesThatHaveTheirSpaceCanBeHadFromAFullDisk) {
+  constexpr uint32_t kBlock = FreeList::kBlockFrames;
+  const char* const disk = folder_.path().c_str();
+  if (::mount("none", disk, "tmpfs", 0, "size=4m") != 0) GTEST_SKIP() << "it needs root";
+  const absl::Cleanup unmount = [&] { ::umount2(disk, MNT_DETACH); };
+  const auto store = must(FrameStore::create(4 * kBlock - 1, path_));
+  FreeList& list = store->free_list();
+  for (uint32_t frame = 1; frame < 2 * kBlock; ++frame) ASSERT_TRUE(list.take());
+  // The first block goes back to the disk, where another file takes its place.
+  for (uint32_t frame = 1; frame < kBlock; ++frame) list.put(FrameId{frame});
+  list.age();
+  list.age();
+  while (list.trim_some()) continue;
+  std::ofstream(folder_.path() / "ballast") << std::string(2 * kMiB, 'x');
+  for (uint32_t frame = kBlock; frame < 2 * kBlock; ++frame) list.put(FrameId{frame});
+
+  FreeList::Extent own;
+  for (uint32_t i = 0; i < kBlock; ++i) ASSERT_TRUE(list.take(i % 2 == 0 ? nullptr : &own)) << i;
+  EXPECT_FALSE(list.take());
 }
 
 }  // namespace

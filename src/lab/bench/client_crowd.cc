@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/resources.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "lab/bench/statistics.h"
 
@@ -16,7 +18,7 @@ constexpr size_t kClientsPerThread = 10;
 constexpr int kStopCheckIntervalMs = 10;
 
 size_t threads_for(size_t clients) {
-  const size_t most = std::max(std::thread::hardware_concurrency() / 4, 1U);
+  const size_t most = std::max(usable_processors() / 4, 1U);
   return std::clamp<size_t>(clients / kClientsPerThread, 1, most);
 }
 
@@ -36,7 +38,8 @@ ClientCrowd::ClientCrowd(const std::vector<Target>& targets, uint64_t seed)
                               team.epoll);
   }
   for (Team& team : teams_) {
-    threads_.emplace_back([this, &team](const std::stop_token& stop) { serve(team, stop); });
+    threads_.push_back(
+        own_thread([this, &team](const std::stop_token& stop) { serve(team, stop); }));
   }
 }
 

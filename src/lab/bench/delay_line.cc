@@ -13,6 +13,7 @@
 
 #include "base/random.h"
 #include "base/socket.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "lab/bench/packet_loss.h"
 
@@ -79,8 +80,8 @@ class OneWay {
 };
 
 std::jthread carry(const Fd& from, const Fd& to, Impairment impairment) {
-  return std::jthread([way = OneWay(from.get(), to.get(), impairment)](
-                          const std::stop_token& stop) mutable { way.run(stop); });
+  return own_thread([way = OneWay(from.get(), to.get(), impairment)](
+                        const std::stop_token& stop) mutable { way.run(stop); });
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
-#include "base/check.h"
+#include "base/insist.h"
 #include "base/random.h"
 
 namespace caravan {
@@ -144,7 +144,8 @@ void GuestClient::start_over() {
 
 void GuestClient::watch(const Fd& source) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = this}};
-  CHECK(::epoll_ctl(epoll_, EPOLL_CTL_ADD, source.get(), &event) == 0);
+  insist("watch a client",
+         [&] { return ::epoll_ctl(epoll_, EPOLL_CTL_ADD, source.get(), &event) == 0; });
 }
 
 void GuestClient::wake_in(Duration delay) {

@@ -1,8 +1,8 @@
 #include "lab/bench/network.h"
 
 #include <algorithm>
-#include <future>
 
+#include "base/threads.h"
 #include "base/units.h"
 
 namespace caravan {
@@ -92,9 +92,11 @@ Status Network::shape(const Node& from, const Node& to, double bits_per_s) {
 }
 
 Status Network::cut(const Node& one, const Node& other, Cut cut) {
-  auto far_end = std::async(std::launch::async, [&] { return filter_arrivals(other, one, cut); });
+  Status far_end;
+  std::jthread cutting = own_thread([&] { far_end = filter_arrivals(other, one, cut); });
   RETURN_IF_ERROR(filter_arrivals(one, other, cut));
-  return far_end.get();
+  cutting.join();
+  return far_end;
 }
 
 Status Network::add_nodes() {

@@ -6,9 +6,10 @@
 
 #include <array>
 #include <fstream>
-#include <future>
+#include <optional>
 
 #include "base/process.h"
+#include "base/threads.h"
 
 namespace caravan {
 namespace {
@@ -16,7 +17,9 @@ namespace {
 // A namespace belongs to a thread, so a thread of its own leaves the caller where it was.
 template <typename Work>
 auto on_new_thread(Work work) {
-  return std::async(std::launch::async, std::move(work)).get();
+  std::optional<decltype(work())> result;
+  own_thread([&] { result.emplace(work()); }).join();
+  return *std::move(result);
 }
 
 }  // namespace

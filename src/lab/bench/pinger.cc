@@ -6,6 +6,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/threads.h"
 #include "lab/bench/statistics.h"
 
 namespace caravan {
@@ -37,7 +38,7 @@ Result<std::unique_ptr<Pinger>> Pinger::start(const Node& from, const Node& to) 
                        ::connect(socket, address.get(), address.size) == 0;
     return ready ? ok() : os_error("cannot ping {}", to.ip);
   }));
-  pinger->thread_ = std::jthread(std::bind_front(&Pinger::run, pinger.get()));
+  pinger->thread_ = own_thread(std::bind_front(&Pinger::run, pinger.get()));
   return pinger;
 }
 

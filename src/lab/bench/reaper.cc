@@ -11,8 +11,8 @@
 #include <csignal>
 #include <cstdio>
 
-#include "base/check.h"
 #include "base/file.h"
+#include "base/insist.h"
 #include "base/process.h"
 #include "lab/bench/process_stats.h"
 
@@ -36,7 +36,7 @@ void kill_descendants() {
 int wait_for_either(const Fd& caller, pid_t worker) {
   const Fd ended = watch_process(worker).value_or(Fd());
   std::array<pollfd, 2> either{{{caller.get(), POLLIN}, {ended.get(), POLLIN}}};
-  while (::poll(either.data(), either.size(), -1) < 0) CHECK(errno == EINTR);
+  insist("wait for the benchmark", [&] { return ::poll(either.data(), either.size(), -1) >= 0; });
   ::kill(worker, SIGKILL);
   return wait_for_exit(worker);
 }

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "base/threads.h"
 #include "base/units.h"
 
 namespace caravan {
@@ -36,11 +37,11 @@ Result<std::unique_ptr<Tenant>> Tenant::start(const Node& from, const Node& to) 
     ASSIGN_OR_RETURN(const Endpoint any_port, Endpoint::parse(to.ip + ":0"));
     ASSIGN_OR_RETURN(tenant->listener_, listen_on(any_port));
     enlarge(tenant->listener_, SO_RCVBUFFORCE);
-    tenant->receiver_ = std::jthread(std::bind_front(&Tenant::receive, tenant.get()));
+    tenant->receiver_ = own_thread(std::bind_front(&Tenant::receive, tenant.get()));
     return ok();
   }));
   RETURN_IF_ERROR(from.space->visit([&] {
-    tenant->sender_ = std::jthread(std::bind_front(&Tenant::send, tenant.get()));
+    tenant->sender_ = own_thread(std::bind_front(&Tenant::send, tenant.get()));
     return ok();
   }));
   return tenant;

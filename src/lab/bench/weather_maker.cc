@@ -1,4 +1,5 @@
 #include "lab/bench/weather_maker.h"
+#include "base/threads.h"
 
 namespace caravan {
 
@@ -10,7 +11,7 @@ Result<std::unique_ptr<WeatherMaker>> WeatherMaker::start(const Network& network
   ASSIGN_OR_RETURN(maker->pinger_, Pinger::start(network.source(), network.destination()));
   RETURN_IF_ERROR(maker->change_to(weather.at(0s)));
   maker->started_at_ = Clock::now();
-  maker->thread_ = std::jthread([&self = *maker] { self.played_ = self.play(); });
+  maker->thread_ = own_thread([&self = *maker] { self.played_ = self.play(); });
   return maker;
 }
 

@@ -18,4 +18,4 @@ The same layer refuses a write that has no condition, and adds the doubt to ever
 
 Hosts' calls need no receipts. They say what is so, and each that can be overtaken has a fence (`registry/grounds.h`).
 
-**Cost.** A command that writes makes one more round trip, for the lease, and one more after a lost race. Each write keeps a key of 34 bytes for two minutes. Neither was timed.
+**Cost.** Each write takes one more round trip, for its lease, and one more after a lost race. Each write keeps a key of 34 bytes for two minutes. Neither was timed. At first a process shared one lease for 5 s. A restore then lost it under a runner, whose next write failed, and `test_but_it_begins_one_once_that_has_ended` showed that.

@@ -104,6 +104,13 @@ void Membership::note_hook(const std::string& roll, bool running) {
   hooks_.memo_changed();
 }
 
+void Membership::note_lost(const std::set<uint64_t>& uids) {
+  MutexLock lock(mutex_);
+  memo_.mutable_lost()->Assign(uids.begin(), uids.end());
+  lock.unlock();
+  hooks_.memo_changed();
+}
+
 Result<Answer> Membership::send(Request request, std::optional<int64_t> seen) {
   MutexLock lock(mutex_);
   *request.mutable_stamp() = memo_.stamp();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/mutex.h"
@@ -31,6 +32,7 @@ class Membership {
   uint64_t losses() const;  // How often this agent has had to leave one generation for another.
   uint64_t answered_syncs() const;
   void note_hook(const std::string& roll, bool running);
+  void note_lost(const std::set<uint64_t>& uids);
 
   // With `seen`, the request rests on what was read at that revision. If the host has had to
   // rejoin, the answer says only that the request was overtaken.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/mutex.h"
 #include "base/random.h"
 #include "registry/doubt.h"
 #include "registry/keys.h"
@@ -11,9 +10,8 @@ namespace caravan {
 namespace {
 
 // A receipt goes with its lease, and etcd refuses a write under a lease that has ended. So no copy
-// of a write outlives its receipt.
+// of a write outlives its receipt. Each has its own, since a restore may have lost an earlier one.
 constexpr std::chrono::seconds kReceiptsLife = 2min;
-constexpr Duration kLeaseSharedFor = 5s;
 
 bool is_order(const Write& write) {
   return write.lease == LeaseId::kNone && !write.key.starts_with(keys::events());
@@ -41,12 +39,10 @@ class ReceiptStore final : public Store {
   Result<Reply> transact(const Transaction& transaction) override {
     if (!has_order(transaction)) return store_->transact(transaction);
     RETURN_IF_ERROR(check_conditional(transaction));
-    ASSIGN_OR_RETURN(const LeaseId lease, young_lease());
+    ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kReceiptsLife));
     if (sent_) *sent_ = true;
     Result<Reply> reply = send(transaction, lease);
     if (reply.ok()) return reply;
-    const MutexLock lock(mutex_);
-    shared_until_ = {};  // A restore may have lost it.
     return with_doubt(reply.status());
   }
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
@@ -70,22 +66,8 @@ class ReceiptStore final : public Store {
     return error(Code::kUnavailable, "etcd no longer knows what became of a write");
   }
 
-  Result<LeaseId> young_lease() {
-    const Instant now = Clock::now();
-    MutexLock lock(mutex_);
-    if (now < shared_until_) return lease_;
-    lock.unlock();
-    ASSIGN_OR_RETURN(const LeaseId granted, store_->grant_lease(kReceiptsLife));
-    lock.lock();
-    shared_until_ = now + kLeaseSharedFor;
-    return lease_ = granted;
-  }
-
   const std::shared_ptr<Store> store_;
   const OrdersSent sent_;
-  Mutex mutex_;
-  LeaseId lease_ GUARDED_BY(mutex_) = LeaseId::kNone;
-  Instant shared_until_ GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -15,13 +15,7 @@ class Receipts : public RegistryFixture {
   const OrdersSent sent_ = std::make_shared<std::atomic<bool>>();
   const std::shared_ptr<Store> orders_ = with_receipts(unruly_, sent_);
 
-  void erase() { must(store_->transact({.writes = {Write::erase(key_.begin)}})); }
   bool exists() { return must(store_->read({key_})).has(key_.begin); }
-  void end_receipts() {
-    for (const auto& [key, entry] :
-         must(store_->read({KeyRange::under("/caravan-receipts/")})).entries)
-      must(store_->revoke_lease(entry.lease));
-  }
 };
 ON_BOTH_STORES(Receipts);
 
@@ -39,15 +33,25 @@ TEST_P(Receipts, AWriteWithNoConditionIsNotSent) {
   EXPECT_FALSE(*sent_);
 }
 
+// The caller stands still for an hour between the two runs of a write.
+class SleepyWay final : public Store {
+ public:
+  Result<Reply> transact(const Transaction& transaction) override {
+    must(store_.transact(transaction));
+    store_.advance(1h);
+    return store_.transact(transaction);
+  }
+  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override { return store_.grant_lease(ttl); }
+  Result<bool> renew_lease(LeaseId lease) override { return store_.renew_lease(lease); }
+  Status revoke_lease(LeaseId lease) override { return store_.revoke_lease(lease); }
+
+ private:
+  MemoryStore store_;
+};
+
 TEST_P(Receipts, AMissingReceiptProvesNothingOnceItsLeaseHasEnded) {
-  const auto orders = with_receipts(unruly_);
-  must(orders->transact(creation_));
-  unruly_->before_next_write([&] {
-    erase();
-    must(orders->transact(creation_));  // Under the same lease.
-    end_receipts();
-  });
-  EXPECT_THAT(orders->transact(creation_), FailsWith(Code::kUnavailable, "may have"));
+  EXPECT_THAT(with_receipts(std::make_shared<SleepyWay>())->transact(creation_),
+              FailsWith(Code::kUnavailable, "may have"));
 }
 
 }  // namespace

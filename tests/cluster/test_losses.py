@@ -51,5 +51,9 @@ def test_a_death_is_reported_unasked_until_the_vm_is_deleted(cluster, death):
         ("running", "web"),
         ("lost", "web"),
     }
+    b.kill_agent(signal.SIGTERM)
+    b.start()
+    assert b.show()["vms_lost"] == 1
     cluster.cli("vm", "delete", "heir")
+    assert len(told()) == 1
     wait_until(lambda: b.show()["vms_lost"] == 0, "the loss to be forgotten")

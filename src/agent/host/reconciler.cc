@@ -95,6 +95,8 @@ bool stop_copy(Vm& vm, const std::string& because) {
 Reconciler::Reconciler(Host& host, SyncLoop& loop, LossListener on_loss)
     : host_(host), loop_(loop), on_loss_(std::move(on_loss)) {
   host.reconciler = this;
+  const records::Memo memo = host.registry.membership().memo();
+  lost_ = {memo.lost().begin(), memo.lost().end()};
 }
 
 Status Reconciler::reconcile() {
@@ -171,6 +173,7 @@ void Reconciler::take_note(const calls::Synced& answer) {
     if (!known.contains(vm.uid())) news.push_back(vm.name());
   }
   host_.vms_lost = lost_.size();
+  if (lost_ != known) host_.registry.membership().note_lost(lost_);
   if (!news.empty()) {
     const std::string what = fmt::format("VMs: {}", fmt::join(news, ", "));
     spdlog::error("lost, with no process left on this host: {}", what);

@@ -10,7 +10,9 @@
 #include <cstdint>
 #include <cstdlib>
 #include <fstream>
+#include <thread>
 
+#include "base/clock.h"
 #include "base/folder_sync.h"
 #include "base/random.h"
 
@@ -104,7 +106,15 @@ Status replace_file(const std::filesystem::path& path, std::string_view text, in
 
 Result<Fd> lock_folder(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(Fd folder, open_file(path, O_RDONLY | O_DIRECTORY));
-  if (::flock(folder.get(), LOCK_EX) != 0) return os_error("cannot lock {}", path.string());
+  const Instant deadline = Clock::now() + 30s;
+  while (::flock(folder.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return os_error("cannot lock {}", path.string());
+    if (Clock::now() > deadline) {
+      return error(Code::kFailedPrecondition,
+                   "another command keeps {} locked, and may have been stopped", path.string());
+    }
+    std::this_thread::sleep_for(1ms);  // A renewal lets go only for a moment at a time.
+  }
   return folder;
 }
 

@@ -170,6 +170,10 @@ Result<Issued> issue_one(const CertsFlags& flags) {
 
 Result<Report> issue(const CertsFlags& flags) {
   ASSIGN_OR_RETURN(const Issued issued, issue_one(flags));
+  // A key that is made in the second of a revocation is dated in the next. No revocation that
+  // follows this command may seem to be earlier than that.
+  std::this_thread::sleep_for(
+      std::min<Duration>(issued.key_made_unix_s * 1s - unix_ms() * 1ms, 1s));
   const std::string stem = issued.file.stem();
   const std::string folder =
       issued.holder.is_person() ? issued.file.parent_path().string() : flags.directory;
@@ -307,10 +311,6 @@ Status check_revoker(const fs::path& certs, const fs::path& directory,
   return caller->vet(caller->credentials()->certificate).status();
 }
 
-// A list goes by whole seconds. If a name were issued again and revoked in another copy of the
-// folder within this one, that revocation could not tell that it was the later.
-void let_the_second_pass() { std::this_thread::sleep_for(1s - unix_ms() % 1000 * 1ms); }
-
 Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
   const std::set<Principal> holders = flags.holders();
@@ -342,7 +342,6 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
       Json{{"revocations", list}},
       fmt::format("Revoked every certificate of {}. The list is {}.\n", describe(holders), list)};
   add_delivery(report, deliver(), "copy that file to each host's folder of certificates");
-  let_the_second_pass();
   return report;
 }
 

@@ -114,6 +114,14 @@ class Race {
   std::deque<Attempt> attempts_;
 };
 
+void note_certificate(const grpc::ClientContext& answered, Keyring& keyring) {
+  const auto& said = answered.GetServerTrailingMetadata();
+  const auto term = said.find(Keyring::kTermKey);
+  keyring.note_etcd(
+      peer_certificate(answered.auth_context().get()),
+      term == said.end() ? "" : std::string_view(term->second.data(), term->second.size()));
+}
+
 // Whether a member has said why it serves no such call for now.
 bool is_refusal(const grpc::Status& status) {
   const grpc::StatusCode code = status.error_code();
@@ -227,7 +235,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
       unanswered_ = false;
       if (redial)
         last_answer_took_ = ended->channel == to_members[first] ? Clock::now() - began : 0s;
-      if (security_) security_->note_etcd(peer_certificate(ended->context.auth_context().get()));
+      if (security_) note_certificate(ended->context, *security_);
       response.GetReflection()->Swap(&response, ended->response.get());
       const MutexLock lock(mutex_);
       if (channels_[ended->member] == to_members[ended->member])

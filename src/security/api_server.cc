@@ -140,6 +140,9 @@ class ApiServer::Call final : public hooks::Interceptor {
     if (hears && !trusted_)
       examine(static_cast<google::protobuf::Message*>(batch->GetRecvMessage()));
     if (begins) turn_ = {};
+    if (gate_.keyring && gate_.serves_a_fleet &&
+        batch->QueryInterceptionHookPoint(Hook::PRE_SEND_STATUS))
+      batch->GetSendTrailingMetadata()->emplace(Keyring::kTermKey, gate_.keyring->term());
     // A service of gRPC's own, such as reflection, does not ask for its admission.
     if ((begins || hears) && method_.starts_with("/grpc.") && !verdict_.ok()) {
       grpc_call_cancel_with_status(context_.c_call(),

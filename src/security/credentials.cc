@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/file.h"
 #include "base/ids.h"
+#include "base/number.h"
 
 namespace caravan {
 namespace {
@@ -62,7 +63,8 @@ Result<Security> Keyring::of_person(const fs::path& directory) {
   if (keyring.ok() && !(*keyring)->holder().is_person())
     keyring = belongs_to(files, (*keyring)->holder());
   if (!keyring.ok()) {
-    return invalid(
+    return error(
+        keyring.status().code(),
         "no usable operator's certificate: {}; point --certs at the folder that `caravan certs "
         "init` made",
         message_of(keyring.status()));
@@ -81,7 +83,8 @@ Result<Security> Keyring::of_host(const fs::path& directory, std::string_view ho
   if (keyring.ok() && (*keyring)->holder() != Principal{Principal::Role::kHost, std::string(host)})
     keyring = belongs_to(files, (*keyring)->holder());
   if (keyring.ok()) return keyring;
-  return invalid(
+  return error(
+      keyring.status().code(),
       "no usable certificate for host '{0}': {1}; make one with `caravan certs issue {2} --host "
       "{0}`",
       host, message_of(keyring.status()), directory.string());
@@ -93,10 +96,10 @@ Result<Security> Keyring::of_member(const fs::path& directory) {
   if (keyring.ok() && (*keyring)->holder().role != Principal::Role::kEtcd)
     keyring = belongs_to(files, (*keyring)->holder());
   if (keyring.ok()) return keyring;
-  return invalid(
-      "no usable certificate for a member: {}; make one with `caravan certs issue {} "
-      "--etcd-address IP,...`",
-      message_of(keyring.status()), directory.string());
+  return error(keyring.status().code(),
+               "no usable certificate for a member: {}; make one with `caravan certs issue {} "
+               "--etcd-address IP,...`",
+               message_of(keyring.status()), directory.string());
 }
 
 std::shared_ptr<const Credentials> Keyring::credentials() const {
@@ -170,12 +173,25 @@ Status Keyring::check_lists() const {
                  describe(holder_), message_of(why));
 }
 
-void Keyring::note_etcd(std::string_view certificate_pem) {
+std::string Keyring::term() const {
   const MutexLock lock(mutex_);
-  if (certificate_pem == etcd_pem_) return;
-  etcd_pem_ = certificate_pem;
-  const Result<Certificate> shown = Certificate::parse(certificate_pem);
-  if (shown.ok() && shown->holder.role == Principal::Role::kEtcd) etcd_ = *shown;
+  const Certificate& own = own_and_authority_.front();
+  return fmt::format("{} {}", own.issued_unix_ms, own.expires_unix_ms);
+}
+
+void Keyring::note_etcd(std::string_view certificate_pem, std::string_view term) {
+  std::string both = fmt::format("{}{}", certificate_pem, term);
+  const MutexLock lock(mutex_);
+  if (both == etcd_noted_) return;
+  etcd_noted_ = std::move(both);
+  Result<Certificate> shown = Certificate::parse(certificate_pem);
+  if (!shown.ok() || shown->holder.role != Principal::Role::kEtcd) return;
+  const size_t space = term.find(' ');
+  shown->issued_unix_ms =
+      parse_number<int64_t>(term.substr(0, space)).value_or(shown->issued_unix_ms);
+  shown->expires_unix_ms =
+      parse_number<int64_t>(term.substr(space + 1)).value_or(shown->expires_unix_ms);
+  etcd_ = *shown;
 }
 
 Status Keyring::reload() {

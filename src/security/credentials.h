@@ -62,7 +62,11 @@ class Keyring {
   // What is wrong with those, or soon will be, and what to do.
   std::vector<std::string> warnings() const;
   Status check_lists() const;  // Fails while a file of revocations cannot be used.
-  void note_etcd(std::string_view certificate_pem);
+  // A connection outlives a renewal. So a member sends its certificate's `term` with each answer,
+  // under this key, and that overrules the dates of the handshake.
+  static constexpr const char* kTermKey = "caravan-certificate-term";
+  std::string term() const;
+  void note_etcd(std::string_view certificate_pem, std::string_view term = "");
 
   // Takes up files that have changed. After a failure it goes on with what it had.
   Status reload();
@@ -96,7 +100,7 @@ class Keyring {
   bool has_list_ GUARDED_BY(mutex_) = false;  // An empty one counts.
   std::map<std::filesystem::path, Status> unusable_lists_ GUARDED_BY(mutex_);
   std::string list_taken_ GUARDED_BY(mutex_);
-  std::string etcd_pem_ GUARDED_BY(mutex_);
+  std::string etcd_noted_ GUARDED_BY(mutex_);
   std::optional<Certificate> etcd_ GUARDED_BY(mutex_);
   std::string files_taken_
       GUARDED_BY(mutex_);  // Their text, which is cheaper to read than to check.

@@ -72,3 +72,9 @@ def test_an_agent_passes_over_a_renewal_from_a_fast_clock_and_a_right_one_replac
     cluster.cli("certs", "publish")
     wait_until(lambda: expiry_s(a) > before, "the right renewal")
     assert a.show()["state"] == "ready"
+
+
+def test_an_agent_hears_of_a_members_renewal_on_the_connection_that_it_has(cluster):
+    a = add_host(cluster, "a")
+    (renewed,) = cluster.cli("certs", "renew", "--etcd-members", "--valid-for", "400d")["renewed"]
+    wait_until(lambda: expiry_s(a, "etcd") * 1000 == renewed["expires_unix_ms"], "the new date")

@@ -11,6 +11,7 @@ from harness.daemon import PATIENCE_S
 from harness.intruder import API_CALLS, api_channel, decoded, encoded, etcdctl
 from harness.registry import channel_to
 from test_certificates import VIEWERS_CALLS, add_host, issue
+from test_revocation import add_paused_vm
 
 ADA, NOC = "operator-ada/operator", "viewer-noc/operator"
 NO_ETCD = ("--etcd", "http://127.0.0.1:1")  # It is refused at once, and nothing is dialled.
@@ -193,3 +194,22 @@ def test_an_order_that_is_cancelled_as_it_waits_for_a_dry_run_is_dropped(
         a.wait_for_log(f"action={action} result=")
         wait_until(lambda: not is_migrating(channel), "the dry run to end")
     assert cluster.vms()[herd[0]]["state"] == "running"
+
+
+def test_an_order_that_was_repeated_is_undone_as_one(cluster):
+    cluster.add_host("a")
+    add_paused_vm(cluster, "1MiB")
+    with api_channel(cluster, "a", "operator") as channel:
+        for name in ("ResumeVms", "ResumeVms", "UndoOrder"):
+            list(begin(channel, name, 'names: "vm" id: 4711'))
+    assert cluster.placement() == {("a", "paused")}
+
+
+def test_a_dump_is_an_event_before_it_gives_any_memory(cluster):
+    a = cluster.add_host("a")
+    add_paused_vm(cluster, "128MiB")
+    with api_channel(cluster, "a", "operator") as channel:
+        dump = begin(channel, "DumpVm", 'name: "vm"')
+        next(dump)
+        wait_until(lambda: "dump" in [e["action"] for e in cluster.cli("events")], "its event", 20)
+        assert not dump.done() and "action=dump result=ok" in a.log()

@@ -8,6 +8,7 @@ from harness import GuestClient, Writers, apply_herd, wait_until
 from harness.intruder import etcdctl, record_at
 from harness.registry import ask, channel_to, is_denied, refusal
 from test_forged_endings import drain_until, restart, uid_of, value_of, wait_for_quarantine
+from test_known_defects import known_defect, promise
 
 VM = "web-0"
 
@@ -142,3 +143,14 @@ def test_it_cannot_claim_a_vm_in_the_middle_of_its_commit(cluster, hosts, liar):
         b.start()
         wait_until(lambda: cluster.placement() == {("b", "running")}, "b to run the VM")
     writers.assert_nothing_lost()
+
+
+@known_defect("it says the same as a host that got the VM by a forced revival since the snapshot")
+def test_nor_can_it_stop_a_vm_whose_uid_it_knows_after_a_restore(cluster, hosts, liar):
+    own = record_of(cluster, "c", 9)
+    cluster.restore(cluster.snapshot())
+    cluster.await_recovery(but="c")
+    with channel_to(cluster, cluster.etcd, "host-c") as channel:
+        claim(channel, own)
+    owner = record_at(cluster, f"/caravan/vms/{VM}", "records.Vm")["host"]
+    promise(owner == '"a"', f"the registry gives the VM to {owner}")

@@ -70,7 +70,7 @@ api::Host describe_identity(const std::string& name, const Security& keyring) {
   if (keyring) {
     description.set_certificate_expires_unix_ms(keyring->certificates().front().expires_unix_ms);
     for (const std::string& text : keyring->warnings()) description.add_certificate_warnings(text);
-    description.set_revoked_certificates(keyring->revocations().serials.size());
+    description.set_revoked_certificates(keyring->revocations().count());
   }
   return description;
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "base/threads.h"
 #include "base/units.h"
 
 namespace caravan {
@@ -30,7 +31,7 @@ NoticeReader::NoticeReader(const AgentOptions& options, EventLog& events)
   keyring->read_revocations(copy_with(".crl"));
   serial_ = keyring->certificates().front().serial;
   check_certificates();
-  reader_ = std::jthread([this] {
+  reader_ = own_thread([this] {
     ::pthread_setname_np(::pthread_self(), "notices");
     while (wakeup_.wait(Keyring::kLookInterval)) check_certificates();
   });

@@ -397,13 +397,16 @@ grpc::Status Service::DeleteVms(Context* context, const api::VmOrder* request, a
 
 grpc::Status Service::DumpVm(Context* context, const api::Name* request,
                              Writer<api::Chunk>* writer) {
+  const Deed deed{"dump", "VM " + request->name()};
+  bool begun = false;
+  const auto write = [&](const api::Chunk& chunk) {
+    if (!std::exchange(begun, true)) record(context, deed, {});  // The agent may not see its end.
+    return writer->Write(chunk);
+  };
   const grpc::Status outcome = serve(context, [&] {
-    return after_dry_runs(context, [&] {
-      return dump_vm(*host_, request->name(),
-                     [&](const api::Chunk& chunk) { return writer->Write(chunk); });
-    });
+    return after_dry_runs(context, [&] { return dump_vm(*host_, request->name(), write); });
   });
-  return record(context, {"dump", "VM " + request->name()}, outcome);
+  return begun && outcome.ok() ? outcome : record(context, deed, outcome);
 }
 
 grpc::Status Service::GetPageMap(Context* context, const api::Name* request,

@@ -179,12 +179,15 @@ Status PauseOrders::undo(Host& host, const api::VmOrder& order) {
   }
   for (const auto& vm : vms) {
     std::vector<Given>& orders = given_[vm];
-    const auto undone = std::ranges::find(orders, order.id(), &Given::id);
-    const bool was_paused = undone->was_paused;
-    if (const auto next = orders.erase(undone); next != orders.end()) {
-      next->was_paused = was_paused;
-    } else {
-      vm->set_paused(was_paused);
+    // A caller who has lost the answer gives the order again, with the same id.
+    for (auto each = orders.begin();
+         (each = std::ranges::find(each, orders.end(), order.id(), &Given::id)) != orders.end();) {
+      const bool was_paused = each->was_paused;
+      if (each = orders.erase(each); each != orders.end()) {
+        each->was_paused = was_paused;
+      } else {
+        vm->set_paused(was_paused);
+      }
     }
   }
   const auto obeys = [](const auto& vm) { return !vm->paused() || vm->inert(); };

@@ -20,6 +20,8 @@ std::vector<std::string> names_under(const Snapshot& snapshot, const std::string
 
 // NOT_FOUND if it has no record among these keys.
 Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name);
+// Only what follows from its keys `cordoned` and `held`.
+HostEntry cordon_in(const Snapshot& snapshot, const std::string& name);
 
 // An agent counts only while it is its host's latest incarnation: as the condition of a write, as a
 // check of a snapshot that includes that key, and as a read that makes the check.

@@ -27,8 +27,16 @@ struct HostEntry {
   bool cordoned = false;
   std::string cordoned_by;
   std::string cordon_reason;
+  bool held = false;  // A roll's hook may reinstall it, so its copies stand in for no others.
   api::Host figures;  // As its agent last published them.
 };
+
+// A roll cordons in the name of its operator, followed by this and its id.
+inline constexpr const char* kForRoll = ", for roll ";
+// Whether a roll that services the host will lift such a cordon.
+inline bool is_only_a_rolls(std::string_view by, std::string_view reason) {
+  return by.find(kForRoll) != std::string_view::npos && reason.empty();
+}
 
 // An agent's standing in the registry. Its writes fail with ABORTED once a later one has its name.
 struct Incarnation {

@@ -212,6 +212,9 @@ class Call {
     if (entry.record.name() != self_.host) host.mutable_record()->clear_token();
     host.set_alive(entry.alive);
     host.set_cordoned(entry.cordoned);
+    host.set_cordoned_by(entry.cordoned_by);
+    host.set_cordon_reason(entry.cordon_reason);
+    host.set_held(entry.held);
   }
   template <typename Item>
   void add(const std::vector<Item>& items) {

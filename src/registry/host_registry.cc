@@ -52,7 +52,8 @@ Result<std::vector<HostEntry>> hosts_in(const Result<Answer>& answer) {
   RETURN_IF_ERROR(answer.status());
   std::vector<HostEntry> hosts;
   for (const calls::Host& host : answer->hosts())
-    hosts.push_back({host.record(), host.alive(), host.cordoned()});
+    hosts.push_back({host.record(), host.alive(), host.cordoned(), host.cordoned_by(),
+                     host.cordon_reason(), host.held()});
   return hosts;
 }
 

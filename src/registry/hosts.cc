@@ -21,22 +21,29 @@ api::Host figures_in(const Snapshot& snapshot, const std::string& name) {
 
 }  // namespace
 
-Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
-  if (!snapshot.has(keys::host_record(name))) {
-    return error(Code::kNotFound, "no host is named '{}'; see `caravan host list`", name);
-  }
-  ASSIGN_OR_RETURN(auto record, decode<records::Host>(snapshot, keys::host_record(name)));
+HostEntry cordon_in(const Snapshot& snapshot, const std::string& name) {
   const Snapshot::Entry* const cordon = snapshot.find(keys::cordoned(name));
   absl::string_view order = cordon != nullptr ? cordon->value : absl::string_view();
   const bool cordoned = absl::ConsumePrefix(&order, keys::kBy);
   const std::pair<std::string, std::string> lines =
       absl::StrSplit(cordoned ? order : "", absl::MaxSplits('\n', 1));
-  return HostEntry{.record = std::move(record),
-                   .alive = snapshot.has(keys::alive(name)),
-                   .cordoned = cordoned || snapshot.has(keys::held(name)),
-                   .cordoned_by = printable(lines.first),
-                   .cordon_reason = printable(lines.second),
-                   .figures = figures_in(snapshot, name)};
+  const bool held = snapshot.has(keys::held(name));
+  return {.cordoned = cordoned || held,
+          .cordoned_by = printable(lines.first),
+          .cordon_reason = printable(lines.second),
+          .held = held};
+}
+
+Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
+  if (!snapshot.has(keys::host_record(name))) {
+    return error(Code::kNotFound, "no host is named '{}'; see `caravan host list`", name);
+  }
+  ASSIGN_OR_RETURN(auto record, decode<records::Host>(snapshot, keys::host_record(name)));
+  HostEntry entry = cordon_in(snapshot, name);
+  entry.record = std::move(record);
+  entry.alive = snapshot.has(keys::alive(name));
+  entry.figures = figures_in(snapshot, name);
+  return entry;
 }
 
 namespace {

@@ -114,10 +114,12 @@ Status meet(Store& store, const std::string& host, const records::Memo& memo, co
     meeting.writes.push_back(
         {keys::forgotten_hook(host), may_be_wiped ? keys::kAnyRoll : memo.hook()});
   }
-  // Its roll's cordon may have been lost, and the hook may yet reboot it.
+  // Its roll's cordon and hold may have been lost, and the hook may yet reboot or wipe it.
   if (check_name("roll", memo.hook()).ok()) {
     const KeyRange cordon = KeyRange::only(keys::cordoned(host));
-    ASSIGN_OR_RETURN(const Snapshot before, store.read({cordon}));
+    const KeyRange hold = KeyRange::only(keys::held(host));
+    ASSIGN_OR_RETURN(const Snapshot before, store.read({cordon, hold}));
+    if (!before.has(hold.begin)) meeting.writes.push_back({hold.begin, memo.hook()});
     if (!before.value_of(cordon.begin).starts_with(keys::kBy)) {
       meeting.writes.push_back(
           {cordon.begin,

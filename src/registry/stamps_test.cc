@@ -231,6 +231,7 @@ TEST_F(Stamps, AHookMayRunWhereAHostSaysSoOrHasLostItsMemo) {
   call(start("b"));
   call(c_);
   EXPECT_EQ(save().value_of(keys::forgotten_hook("a")), "r-1");
+  EXPECT_EQ(save().value_of(keys::held("a")), "r-1");
   EXPECT_EQ(save().value_of(keys::forgotten_hook("b")), keys::kAnyRoll);
   EXPECT_FALSE(save().has(keys::forgotten_hook("c")));
 }

@@ -11,11 +11,15 @@ namespace {
 
 Status give_notices(SyncCall& call) {
   const std::string& host = call.self.host;
-  ASSIGN_OR_RETURN(const Snapshot found, call.store.glance({KeyRange::only(keys::cordoned(host)),
-                                                            KeyRange::only(keys::renewal(host)),
-                                                            KeyRange::only(keys::revocations())}));
+  ASSIGN_OR_RETURN(const Snapshot found,
+                   call.store.glance(
+                       {KeyRange::only(keys::cordoned(host)), KeyRange::only(keys::held(host)),
+                        KeyRange::only(keys::renewal(host)), KeyRange::only(keys::revocations())}));
   calls::Notices& notices = *call.answer.mutable_notices();
-  notices.set_cordoned(found.value_of(keys::cordoned(host)).starts_with(keys::kBy));
+  const HostEntry cordon = cordon_in(found, host);
+  notices.set_cordoned(cordon.cordoned);
+  notices.set_cordoned_by(cordon.cordoned_by);
+  notices.set_cordon_reason(cordon.cordon_reason);
   notices.set_renewal(found.value_of(keys::renewal(host)));
   notices.set_revocations(found.value_of(keys::revocations()));
   if (hash_text(notices.SerializeAsString()) == call.request.notices_digest())

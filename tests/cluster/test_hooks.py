@@ -31,6 +31,23 @@ def test_a_hook_that_outlasts_its_limit_is_stopped_and_its_host_takes_no_vms(clu
     assert fleet.steps() == {"oslo0": "interrupted", "oslo1": "done"}
 
 
+def test_a_cancel_does_not_make_a_roll_forget_a_hook_that_may_still_run(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=1)
+    roll = ("fleet", "roll", "--no-restart", "--exec")
+    cluster.cli(*roll, "sleep 600", "--hook-timeout", "1s", expect=FAILED)
+    cluster.cli("fleet", "cancel")
+
+    cluster.cli("fleet", "roll")
+    assert fleet.hosts_that_are("cordoned") == {"oslo0"}
+    again = cluster.cli(*roll, fleet.hook, expect=FAILED)
+    assert "may still run" in again["hosts"][0]["reason"] and not fleet.hooked()
+
+    cluster.cli("fleet", "cancel")
+    cluster.cli("host", "uncordon", "oslo0")
+    assert cluster.cli(*roll, fleet.hook)["state"] == "done" and fleet.hooked() == ["oslo0"]
+    assert fleet.hosts_that_are("ready") == {"oslo0"}
+
+
 def test_a_script_that_the_hook_runs_has_time_to_tidy_up(cluster, fleet):
     """The hook's own shell ends at the first signal."""
     fleet.add_site("oslo", full=0, spares=1)

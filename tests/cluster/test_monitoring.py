@@ -99,6 +99,7 @@ def test_a_cordon_is_a_metric(cluster, http, web):
         assert metrics(http["a"])["cordoned"] == 0
         own_page = json.loads(fetch(http["b"], "/api/hosts/b")[1])["host"]
         assert own_page["state"] == ("cordoned" if value else "ready")
+        assert own_page["cordoned_by"] == ("operator" if value else "")
 
     cluster.cli("host", "cordon", "b", "--reason", "fans")
     cluster.hosts["b"].kill()

@@ -252,3 +252,23 @@ def test_a_roll_that_wipes_the_last_untagged_copy_says_so(cluster):
     status = roll(cluster, reinstall, "--selector", "rolled=yes")
     assert status["state"] == "incomplete"
     assert f"last copy of template web@{older}" in status["hosts"][0]["reason"]
+
+
+def test_and_so_does_one_that_wipes_bytes_which_a_pick_has_untagged_meanwhile(cluster):
+    cluster.add_host("a", flags=("--label", "rolled=yes"))
+    b = cluster.add_host("b")
+    older = give(cluster, "b", 1)
+    backup = back_up(b)
+    take(cluster, "b")
+    give(cluster, "a", 2)
+    put_back(b, backup)
+    b.start()
+
+    def reinstall(host):
+        cluster.cli("template", "pick", "web", older)
+        put_back(host, {})
+        host.start()
+
+    status = roll(cluster, reinstall, "--selector", "rolled=yes")
+    assert status["state"] == "incomplete"
+    assert "last copy of template web" in status["hosts"][0]["reason"]

@@ -31,10 +31,12 @@ Result<bool> reads_sound_copy(const Client& client, const std::string& host,
 
 Result<std::optional<std::string>> sound_holder(const Client& client, const std::string& name,
                                                 const std::string& except,
-                                                const std::string& digest) {
+                                                const std::string& digest,
+                                                bool even_in_a_roll = false) {
   ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, client.registry().holders_of(name));
   for (const HostEntry& holder : holders) {
     const std::string& host = holder.record.name();
+    if (holder.held && !even_in_a_roll) continue;
     if (host != except && has_sound_copy(client, host, name, digest)) return host;
   }
   return std::nullopt;
@@ -72,7 +74,7 @@ Result<std::optional<std::string>> keeper_of(const Client& client, const Templat
   });
   for (const HostEntry& holder : holders) {
     const std::string& host = holder.record.name();
-    if (unread.contains(host)) continue;
+    if (unread.contains(host) || holder.held) continue;
     const Result<bool> sound =
         reads_sound_copy(client, host, unused.front().name(), unused.front().digest());
     if (!sound.ok()) unread[host] = sound.status();
@@ -209,9 +211,9 @@ bool has_sound_copy(const Client& client, const std::string& host, const std::st
   return reads_sound_copy(client, host, name, digest).value_or(false);
 }
 
-Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except,
-                     const std::string& digest) {
-  ASSIGN_OR_RETURN(const auto holder, sound_holder(client, name, except, digest));
+Result<bool> is_kept(const Client& client, const std::string& name, const std::string& digest) {
+  ASSIGN_OR_RETURN(const auto holder,
+                   sound_holder(client, name, "", digest, /*even_in_a_roll=*/true));
   return holder.has_value();
 }
 
@@ -279,7 +281,8 @@ Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
     for (const api::Template& copy : unused) {
       const bool may_be_last =
           copy.host() == keepers[name] ||
-          (copy.unreadable() && !is_kept(client, name, copy.host(), copy.digest()).value_or(false));
+          (copy.unreadable() &&
+           !sound_holder(client, name, copy.host(), copy.digest()).value_or(std::nullopt));
       const bool stays = may_be_last && !dispensable.contains(name);
       if (!stays && unread.contains(copy.host())) {
         passed_over.insert(copy.host());

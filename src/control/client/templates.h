@@ -27,9 +27,8 @@ Result<Picking> pick_template(const Client& client, const std::string& name,
 // sound. An empty `digest` is any.
 bool has_sound_copy(const Client& client, const std::string& host, const std::string& name,
                     const std::string& digest = "");
-// Whether any host but `except` has one.
-Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except = "",
-                     const std::string& digest = "");
+// Whether any host has one just now, even one that a roll has in hand.
+Result<bool> is_kept(const Client& client, const std::string& name, const std::string& digest);
 
 struct LastCopies {
   // Those under which the registry gives a host some bytes of which no other has a sound copy.

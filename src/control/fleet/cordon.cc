@@ -1,5 +1,7 @@
 #include "control/fleet/cordon.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "control/fleet/roll.h"
@@ -12,10 +14,9 @@ namespace {
 
 using api::RollHost;
 
-constexpr const char* kForRoll = ", for roll ";
-
 bool is_only_a_rolls(const std::string& cordon) {
-  return cordon.find(kForRoll) != std::string::npos && cordon.find('\n') == std::string::npos;
+  const auto [by, reason] = std::pair<std::string, std::string>(absl::StrSplit(cordon, '\n'));
+  return caravan::is_only_a_rolls(by, reason);
 }
 
 bool begins(const RollHost& before, const RollHost& after) {
@@ -26,9 +27,22 @@ bool is_serviced(const RollHost& before, const RollHost& after) {
   return before.step() == RollHost::RETURNING && after.step() == RollHost::DONE;
 }
 
+// Only an operator can say that its hook is over, so no later roll lifts this cordon or runs a hook
+// unasked. The hold stays too, since the hook may yet wipe the host.
+std::vector<Transaction> abandon(const std::string& roll, const std::string& host,
+                                 const Snapshot& cordons) {
+  std::vector<Transaction> parts = {{.writes = {{keys::forgotten_hook(host), roll}}}};
+  const std::string key = keys::cordoned(host);
+  if (const std::string cordon = cordons.value_of(key); is_only_a_rolls(cordon)) {
+    parts.push_back({{Condition::equals(key, cordon)},
+                     {{key, cordon + "\nits hook may still run, and its roll was cancelled"}}});
+  }
+  return parts;
+}
+
 }  // namespace
 
-// A hook that nobody saw end may still run. Once its roll is cancelled, it is the operator's care.
+// A hook that nobody saw end may still run. A cancelled roll abandons such a host.
 bool holds(const api::Roll& roll, const RollHost& host) {
   if (!host.cordoned()) return false;
   return is_under_way(host) ||
@@ -36,7 +50,8 @@ bool holds(const api::Roll& roll, const RollHost& host) {
 }
 
 bool depends_on_cordon(const RollHost& before, const RollHost& after) {
-  return begins(before, after) || is_serviced(before, after);
+  return begins(before, after) || is_serviced(before, after) ||
+         after.step() == RollHost::INTERRUPTED;
 }
 
 std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Roll& after, int host,
@@ -50,6 +65,7 @@ std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Ro
   if (holds(after, is) && !holds(before, was)) {
     parts.push_back({.writes = {{hold, after.id()}}});
   } else if (holds(before, was) && !holds(after, is)) {
+    if (is.step() == RollHost::INTERRUPTED) return abandon(after.id(), is.name(), cordons);
     parts.push_back({{Condition::equals(hold, after.id())}, {Write::erase(hold)}});
   }
   if (begins(was, is) && !cordons.value_of(cordon).starts_with(keys::kBy)) {
@@ -64,8 +80,8 @@ std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Ro
 }
 
 bool has_only_a_rolls_cordon(const api::Host& host) {
-  return host.state() == api::Host::CORDONED && host.cordon_reason().empty() &&
-         is_only_a_rolls(host.cordoned_by());
+  return host.state() == api::Host::CORDONED &&
+         is_only_a_rolls(host.cordoned_by(), host.cordon_reason());
 }
 
 Status check_held(Store& store, const std::string& host, const std::string& roll) {
@@ -102,7 +118,7 @@ Status check_not_held(Store& store, const std::string& host) {
                    stored->roll.id(), host);
     }
     return try_write(store, {{Condition::not_written_since(KeyRange::only(key), found.revision)},
-                             {Write::erase(key)}});
+                             {Write::erase(key), Write::erase(keys::forgotten_hook(host))}});
   });
 }
 

@@ -76,14 +76,15 @@ Status check_templates_survive(const Client& client, const std::string& roll,
                                const api::RollHost& host) {
   std::vector<std::string> lost;
   for (const std::string& noted : host.templates()) {
-    const auto [name, digest] = std::pair<std::string, std::string>(absl::StrSplit(noted, '@'));
+    auto [name, digest] = std::pair<std::string, std::string>(absl::StrSplit(noted, '@'));
+    if (host.template_digests().contains(noted)) digest = host.template_digests().at(noted);
     if (has_sound_copy(client, host.name(), name, digest)) continue;
     // In this order, so that a holder which returns meanwhile is not missed.
     ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client.store(), roll));
     if (api::RollHost* const own = find_host(stored.roll, host.name())) own->clear_templates();
     ASSIGN_OR_RETURN(const bool away, is_with_one_in_service(client, stored.roll, noted, name));
     if (away) continue;
-    ASSIGN_OR_RETURN(const bool kept, is_kept(client, name, /*except=*/"", digest));
+    ASSIGN_OR_RETURN(const bool kept, is_kept(client, name, digest));
     if (!kept) lost.push_back(noted);
   }
   if (lost.empty()) return ok();
@@ -147,8 +148,9 @@ Result<std::string> HostTask::find_forgotten_hook() const {
   if (!found.has(key)) return "";
   if (found.has(key, keys::kAnyRoll))
     return "it has lost its state folder, and a hook that etcd has forgotten may still run there";
-  return fmt::format("the hook of roll {}, which etcd has forgotten, may still run there",
-                     printable(found.value_of(key)));
+  return fmt::format(
+      "the hook of roll {}, which was cancelled or which etcd has forgotten, may still run there",
+      printable(found.value_of(key)));
 }
 
 // The host goes first, since it may be about to tell the registry of the hook.

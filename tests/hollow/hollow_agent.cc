@@ -118,11 +118,12 @@ void Agent::serve(const Fd& api_listener, const Fd& data_listener,
   HostRegistry for_hooks(host_.name(), channel);
   MemoFile memo(options_, for_hooks);
   for_hooks.membership().take_over(host_.registry.membership().memo(), {});
-  Cached<api::Census> census(1s, 1, [&] {
+  Cached<api::Census> census({1s, 1, 25s}, [&] {
     const Locked locked(host_.lock);
     return Census(host_.hypervisor).take();
   });
-  Service service(options_, events, notices, uptime, memo);
+  const OwnState state;
+  Service service(options_, events, notices, uptime, memo, state);
   service.open(host_, templates_, exchange_, migrations_, census);
   const auto server =
       ApiServer::start(options_.listen, options_.security, service, Service::calls_for_viewers());

@@ -15,10 +15,11 @@ namespace caravan {
 Result<std::vector<std::filesystem::path>> entries_of_cluster(const std::filesystem::path& folder);
 
 // Makes the folder private, marked and locked, and clears a dead cluster out of it. It fails if a
-// cluster runs there, or if it is neither empty nor a cluster's.
+// cluster runs there or has left templates, or if the folder is neither empty nor a cluster's.
 Result<Fd> claim_cluster_folder(const std::filesystem::path& folder);
 
-// The folder goes too, if nothing else is in it.
+// It ends those of Caravan's processes that still use it. The folder goes too, if nothing else is
+// in it.
 Status erase_cluster_folder(const std::filesystem::path& folder);
 
 }  // namespace caravan

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "registry/access.h"
+#include "registry/inventory.h"
 #include "registry/keys.h"
 #include "registry/marks.h"
 #include "registry/ownership.h"
@@ -37,6 +38,16 @@ Transaction note_in(const std::string& migration, const records::Vm& vm) {
           .writes = {{keys::revived(migration, vm.name()), ""}}};
 }
 
+// A host has only one guest of a name. So if the host in the `record` of another VM has a copy of
+// `vm`, that record is of a predecessor, and a restore has brought it back.
+Result<bool> is_outdated(Store& store, const records::Vm& record, const records::Vm& vm) {
+  if (record.host() == vm.host()) return true;
+  ASSIGN_OR_RETURN(Findings findings, read_findings(store, {&vm, 1}));
+  const records::Finding& said = findings[vm.name()][record.host()];
+  return said.word() == records::Finding::LACKS && same_place(said.record(), record) &&
+         said.copy().uid() == vm.uid();
+}
+
 }  // namespace
 
 Status Registry::permit_revival(const std::string& host, const std::string& name, VmId uid,
@@ -56,9 +67,12 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
   std::optional<records::Vm> recorded;
   if (!ownership.vms().empty()) recorded = ownership.vms().begin()->second;
   if (recorded && recorded->uid() != vm.uid()) {
-    return error(Code::kAlreadyExists,
-                 "the name '{}' now stands for another VM, on host '{}'; delete that first",
-                 vm.name(), recorded->host());
+    ASSIGN_OR_RETURN(const bool outdated, is_outdated(*store_, *recorded, vm));
+    if (!outdated) {
+      return error(Code::kAlreadyExists,
+                   "the name '{}' now stands for another VM, on host '{}'; delete that first",
+                   vm.name(), recorded->host());
+    }
   }
   ASSIGN_OR_RETURN(const Snapshot now, store_->read({key, KeyRange::only(keys::generation())}));
   if (now.has(key.begin, vm.SerializeAsString())) return ok();  // This call has been made before.

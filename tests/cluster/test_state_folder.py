@@ -60,6 +60,23 @@ def test_a_machine_with_vms_under_two_names_is_not_called_empty(cluster):
     assert cluster.vms()["on-b"]["host"] == "c"
 
 
+def test_a_host_with_a_new_name_and_a_new_folder_is_not_empty_until_its_vms_have_left(cluster):
+    a, _ = cluster.add_hosts("a", "b")
+    create(cluster)
+    a.kill_agent(signal.SIGTERM)
+    renamed = cluster.add_host("oslo", address=a.address)
+    drain = cluster.cli.run("drain", "oslo", "--to", "b", expect=None)
+    assert drain.returncode != 0
+    assert "host 'a', whose VM on-a" in drain.stdout.decode() + drain.stderr
+
+    renamed.kill_agent(signal.SIGTERM)
+    a.start()
+    cluster.cli("drain", "a", "--to", "b")
+    a.kill_agent(signal.SIGTERM)
+    renamed.start()
+    assert cluster.cli("drain", "oslo", "--to", "b")["source_empty"]
+
+
 def test_a_second_agent_is_refused_the_folder(cluster):
     a = cluster.add_host("a")
     link(cluster, "b/state", a.state_dir)

@@ -9,6 +9,7 @@
 #include "agent/daemon/cap.h"
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
+#include "agent/daemon/emptiness.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/log.h"
 #include "agent/daemon/memo_file.h"
@@ -238,7 +239,8 @@ bool every_vm_has_a_process(Host& host) {
   return false;
 }
 
-[[noreturn]] void live(Host& host, Migrations& migrations, SyncLoop& loop, EventLog& events,
+[[noreturn]] void live(Host& host, Templates& templates, TemplateExchange& exchange,
+                       Migrations& migrations, SyncLoop& loop, EventLog& events,
                        const Uptime& uptime, const sigset_t& endings) {
   {
     const Thread syncing(host.platform, "sync", [&] {
@@ -246,6 +248,7 @@ bool every_vm_has_a_process(Host& host) {
     });
     while (pause_unless_ended(endings, 1h)) continue;
     while (!every_vm_has_a_process(host)) host.platform.sleep(kAliveInterval);
+    await_saved_templates(host, templates, exchange);
     loop.stop();
   }
   spdlog::info("stopping; the VMs run on");
@@ -336,7 +339,7 @@ bool every_vm_has_a_process(Host& host) {
     guest_ports.doubt_ledger();
   }});
   loop.hasten();  // For the first figures.
-  live(host, migrations, loop, events, uptime, endings);
+  live(host, templates, ports.exchange(), migrations, loop, events, uptime, endings);
 }
 
 }  // namespace
@@ -357,6 +360,7 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(ports.listen());
 
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
+  orphans.claim.set_address(mark_of_address(options));
   StateFolder state_folder(options, orphans.claim);
   RETURN_IF_ERROR(state_folder.take(search_for(options, endings), !orphans.guests.empty()));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,

@@ -1,6 +1,10 @@
 #include "agent/daemon/emptiness.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "registry/backoff.h"
 
 namespace caravan {
 namespace {
@@ -18,6 +22,21 @@ bool is_at_risk(Host& host, TemplateExchange& exchange, const api::Template& cop
   return std::ranges::none_of(*holders, [&](const HostEntry& holder) {
     return !is_this(holder) && holder.alive && exchange.vouches(holder.record.name(), record);
   });
+}
+
+std::set<std::string> only_in_memory(const Templates& templates) {
+  std::set<std::string> names;
+  const api::TemplateList copies = templates.list();
+  for (const api::Template& copy : copies.templates()) {
+    if (copy.held() && !copy.on_disk()) names.insert(copy.name());
+  }
+  return names;
+}
+
+// A VM's process holds all of the host's memory for the next agent.
+bool has_vm_at_rest(Host& host) {
+  const Locked locked(host.lock);
+  return !host.hypervisor.select([](const Vm& vm) { return vm.idle() && vm.alive(); }).empty();
 }
 
 }  // namespace
@@ -44,6 +63,31 @@ api::Emptiness check_empty(Host& host, const Migrations& migrations, Templates& 
   answer.set_empty(answer.vms().empty() && answer.inbound_migrations().empty() &&
                    answer.unsaved_templates().empty());
   return answer;
+}
+
+// The disk may hang, so only other threads touch it.
+void await_saved_templates(Host& host, Templates& templates, TemplateExchange& exchange) {
+  constexpr Duration kPatience = 1s;
+  const BackgroundCall<Duration> glance(host.platform, [&] { return templates.repair_files(); });
+  std::ignore = glance.result(kPatience);
+  std::optional<BackgroundCall<api::TemplateList>> saving;
+  for (Backoff pauses(1s, 10s);; host.platform.sleep(pauses.next())) {
+    const std::set<std::string> names = only_in_memory(templates);
+    if (names.empty()) return;
+    if (!saving)
+      saving.emplace(host.platform, [&templates, names] { return templates.check(names); });
+    if (saving->result(kPatience)) saving.reset();
+    if (has_vm_at_rest(host)) return;
+    const api::TemplateList copies = templates.list();
+    const auto last = std::ranges::find_if(copies.templates(), [&](const api::Template& copy) {
+      return copy.held() && is_at_risk(host, exchange, copy);
+    });
+    if (last == copies.templates().end()) return;
+    spdlog::warn(
+        "the agent stops once template {} is on a disk, or it would be lost; mend the state "
+        "folder, copy the template to another host, or delete it with --force",
+        last->name());
+  }
 }
 
 }  // namespace caravan

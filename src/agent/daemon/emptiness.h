@@ -10,4 +10,8 @@ namespace caravan {
 api::Emptiness check_empty(Host& host, const Migrations& migrations, Templates& templates,
                            TemplateExchange& exchange);
 
+// Returns once the agent's end would take no last copy of a template with it. Meanwhile it tries to
+// write their files, and says in the log what it waits for. Call it without the lock.
+void await_saved_templates(Host& host, Templates& templates, TemplateExchange& exchange);
+
 }  // namespace caravan

@@ -38,6 +38,7 @@ class Ports {
   Endpoint api_address() const { return api_->address(); }
   Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
   const TlsContext& tls() const { return tls_; }
+  TemplateExchange& exchange() { return *exchange_; }  // Once it is open.
   Monitor& monitor() { return monitor_; }
   OwnState& state() { return state_; }
 

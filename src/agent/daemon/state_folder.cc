@@ -17,10 +17,15 @@ StateFolder::StateFolder(const AgentOptions& options, const HostClaim& claim)
 Status StateFolder::take(const Search& search, bool waiting) {
   if (const Status made = make_folder(options_.state_dir); !made.ok())
     spdlog::warn("{}", message_of(made));
-  return persist(search, [&] { return waiting ? lock() : check_alone(); });
+  return persist(search, [&] { return waiting ? lock() : check_folder(); });
 }
 
 Status StateFolder::check_alone() {
+  RETURN_IF_ERROR(check_folder());
+  return check_none_abandoned(claim_);
+}
+
+Status StateFolder::check_folder() {
   RETURN_IF_ERROR(lock());
   return check_no_strangers(claim_, guest_log(options_));
 }

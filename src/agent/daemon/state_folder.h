@@ -15,10 +15,11 @@ class StateFolder {
   // Makes the folder, and fails if it is another agent's or another host's. Guests that are
   // `waiting` for this agent get it even beside another host's VMs, since it alone can move them.
   Status take(const Search& search, bool waiting);
-  // Looks afresh.
+  // Looks afresh, and also for VMs that the host has left behind with an earlier name and folder.
   Status check_alone();
 
  private:
+  Status check_folder();
   Status lock();
 
   const AgentOptions& options_;

@@ -70,6 +70,11 @@ std::vector<std::string> marks_of(const AgentOptions& options) {
   return marks;
 }
 
+std::string mark_of_address(const AgentOptions& options) {
+  if (options.listen.port() == 0) return "";
+  return fmt::format("\n{}\n{}", key_of_authority(options), options.listen.to_string());
+}
+
 Result<std::string> token_of_guests(const AgentOptions& options, const Search& search) {
   return recover_token({options.name, guest_log(options), derived_token(options)}, search);
 }

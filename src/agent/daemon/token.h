@@ -30,6 +30,8 @@ void remember_token(const AgentOptions& options, const std::string& token);
 // The host's marks (claim.h): its name and authority's key with its address, and the same with its
 // etcd. No host of another cluster has either, and an agent that comes back keeps at least one.
 std::vector<std::string> marks_of(const AgentOptions& options);
+// The one that does not depend on the host's name. It is empty if the kernel chooses the port.
+std::string mark_of_address(const AgentOptions& options);
 
 // If the host has none, it follows from its name, authority and network and the folder's path.
 Result<std::string> token_of_guests(const AgentOptions& options, const Search& search);

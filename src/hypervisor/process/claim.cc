@@ -57,6 +57,21 @@ Result<bool> locked_by_others(const Fd& file, int64_t first, int64_t end) {
   return byte.has_value();
 }
 
+// Each lock is of one byte.
+Result<std::vector<int64_t>> find_locks(const Fd& file,
+                                        std::vector<std::pair<int64_t, int64_t>> ranges) {
+  std::vector<int64_t> bytes;
+  while (!ranges.empty()) {
+    const auto [first, end] = ranges.back();
+    ranges.pop_back();
+    ASSIGN_OR_RETURN(const std::optional<int64_t> byte, find_lock(file, first, end));
+    if (!byte) continue;
+    bytes.push_back(*byte);
+    ranges.insert(ranges.end(), {{first, *byte}, {*byte + 1, end}});
+  }
+  return bytes;
+}
+
 }  // namespace
 
 HostClaim::HostClaim(std::string token, std::filesystem::path folder, Marks marks, Fd file)
@@ -121,6 +136,7 @@ Result<std::vector<Fd>> HostClaim::share_for(int region_file) const {
   RETURN_IF_ERROR(lock(network, byte));
   for (const std::string& mark : marks_)
     RETURN_IF_ERROR(lock(network, first_byte_of(mark) + tag_of(token_)));
+  if (!address_.empty()) RETURN_IF_ERROR(lock(network, first_byte_of(address_) + tag_of(token_)));
   share.push_back(std::move(network));
   return share;
 }
@@ -147,15 +163,24 @@ std::set<HostClaim::Place> HostClaim::places_of_strangers() const {
   std::set<Place> places;
   const Result<Fd> folder = open_folder(folder_);
   if (!folder.ok()) return places;
-  std::vector<std::pair<int64_t, int64_t>> ranges = {
-      {0, agents_byte_}, {agents_byte_ + 1 + kPlaces, kHosts * (1 + kPlaces)}};
-  while (!ranges.empty()) {
-    const auto [first, end] = ranges.back();
-    ranges.pop_back();
-    if (const std::optional<int64_t> byte = find_lock(*folder, first, end).value_or(std::nullopt)) {
-      places.insert(static_cast<Place>(*byte % (1 + kPlaces) - 1));
-      ranges.insert(ranges.end(), {{first, *byte}, {*byte + 1, end}});
-    }
+  const auto bytes = find_locks(
+      *folder, {{0, agents_byte_}, {agents_byte_ + 1 + kPlaces, kHosts * (1 + kPlaces)}});
+  for (const int64_t byte : bytes.value_or(std::vector<int64_t>()))
+    places.insert(static_cast<Place>(byte % (1 + kPlaces) - 1));
+  return places;
+}
+
+Result<std::set<HostClaim::Place>> HostClaim::places_of_abandoned() const {
+  std::set<Place> places;
+  if (!network_ || address_.empty()) return places;
+  const int64_t first = first_byte_of(address_);
+  ASSIGN_OR_RETURN(const auto marks, find_locks(network_, {{first, first + kHosts}}));
+  for (const int64_t mark : marks) {
+    const int64_t agent = (mark - first) * (1 + kPlaces);
+    if (agent == agents_byte_) continue;
+    ASSIGN_OR_RETURN(const auto bytes, find_locks(network_, {{agent, agent + 1 + kPlaces}}));
+    if (std::ranges::count(bytes, agent) > 0) continue;
+    for (const int64_t byte : bytes) places.insert(static_cast<Place>(byte - agent - 1));
   }
   return places;
 }

@@ -44,12 +44,17 @@ class HostClaim {
                                 const Marks& marks);
 
   const std::string& token() const { return token_; }
+  // Later guests bear this mark too, which outlasts the host's name and so finds none to adopt.
+  // Call it before other threads use the claim.
+  void set_address(std::string mark) { address_ = std::move(mark); }
   // The descriptors that a guest's process must inherit.
   Result<std::vector<Fd>> share_for(int region_file) const;
   // Whether any process holds a share for another place than these.
   Result<bool> shared_beyond(const std::set<Place>& known) const;
   // Those of other hosts' guests that have a share in the state folder.
   std::set<Place> places_of_strangers() const;
+  // Those of the guests that bear the mark of this address, and whose own host has no agent.
+  Result<std::set<Place>> places_of_abandoned() const;
 
  private:
   HostClaim(std::string token, std::filesystem::path folder, Marks marks, Fd file);
@@ -58,6 +63,7 @@ class HostClaim {
   std::string token_;
   std::filesystem::path folder_;
   Marks marks_;
+  std::string address_;
   Fd file_;
   Fd network_;  // Empty if it cannot be locked.
   int64_t agents_byte_;

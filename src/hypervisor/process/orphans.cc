@@ -348,10 +348,18 @@ Status persist(const Search& search, const std::function<Status()>& attempt) {
   }
 }
 
-Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& log) {
-  std::set<HostClaim::Place> places = claim.places_of_strangers();
-  const std::string output = as_the_kernel_names(log);
-  const std::string folder = log.parent_path();
+namespace {
+
+struct Stranger {
+  std::string host;
+  std::string vm;
+};
+
+// A guest of another host that has not left, and has one of the `places` or else `belongs`. Each
+// place whose process is found is taken out.
+Result<std::optional<Stranger>> find_stranger(
+    const HostClaim& claim, std::set<HostClaim::Place>& places,
+    const std::function<bool(pid_t, const std::string& token)>& belongs) {
   ASSIGN_OR_RETURN(const std::vector<pid_t> processes, all_processes());
   for (const pid_t pid : processes) {
     ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
@@ -360,14 +368,46 @@ Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& l
       continue;
     const Result<struct stat> region = status_of(pid, kRegionFd);
     if (!region.ok()) continue;
-    const bool belongs =
-        places.erase(static_cast<HostClaim::Place>(region->st_ino)) > 0 ||
-        ((prints_to(pid, output) || remembers(folder, words[2])) && in_our_network(pid));
-    if (!belongs || has_left(pid) || !status_of(pid, kRegionFd).ok()) continue;
+    const bool counts =
+        places.erase(static_cast<HostClaim::Place>(region->st_ino)) > 0 || belongs(pid, words[2]);
+    if (counts && !has_left(pid) && status_of(pid, kRegionFd).ok())
+      return Stranger{words[2].substr(0, words[2].rfind('-')), words[4]};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Status check_none_abandoned(const HostClaim& claim) {
+  ASSIGN_OR_RETURN(std::set<HostClaim::Place> places, claim.places_of_abandoned());
+  if (places.empty()) return ok();
+  const auto no_other = [](pid_t, const std::string&) { return false; };
+  ASSIGN_OR_RETURN(const std::optional<Stranger> found, find_stranger(claim, places, no_other));
+  if (found) {
+    return error(Code::kFailedPrecondition,
+                 "this agent has the address of host '{0}', whose VM {1} is still on this machine; "
+                 "start its agent under the name {0}, and drain it before you rename it",
+                 found->host, found->vm);
+  }
+  if (places.empty()) return ok();
+  return error(Code::kInternal,
+               "a host that had this agent's address has left a VM on this machine: it is still "
+               "ending, or is of another user or another namespace of processes");
+}
+
+Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& log) {
+  std::set<HostClaim::Place> places = claim.places_of_strangers();
+  const std::string output = as_the_kernel_names(log);
+  const std::string folder = log.parent_path();
+  const auto uses_folder = [&](pid_t pid, const std::string& token) {
+    return (prints_to(pid, output) || remembers(folder, token)) && in_our_network(pid);
+  };
+  ASSIGN_OR_RETURN(const std::optional<Stranger> found, find_stranger(claim, places, uses_folder));
+  if (found) {
     return error(Code::kFailedPrecondition,
                  "the state folder {0} belongs to host '{1}', whose VM {2} is still on this "
                  "machine; start its agent under the name {1}, and drain it before you rename it",
-                 folder, words[2].substr(0, words[2].rfind('-')), words[4]);
+                 folder, found->host, found->vm);
   }
   if (places.empty()) return ok();
   return error(Code::kInternal,

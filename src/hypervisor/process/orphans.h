@@ -48,6 +48,8 @@ Result<Orphans> find_orphans(const std::string& token, const Search& search);
 // FAILED_PRECONDITION while a VM of another host has a share in the state folder, or prints to that
 // `log`, or did until the folder was wiped. It looks once.
 Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& log);
+// The same while a VM has no agent, and was started by one of another host at this one's address.
+Status check_none_abandoned(const HostClaim& claim);
 
 // Repeats `attempt` while what stands in its way may pass.
 Status persist(const Search& search, const std::function<Status()>& attempt);

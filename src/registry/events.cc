@@ -158,12 +158,12 @@ Result<std::vector<api::Event>> EventReader::find_place_again() {
   const int64_t last_read_ms = std::clamp<int64_t>(recorded_unix_ms(cursor_), 0, unix_ms());
   lately.since_unix_ms = std::max(filter_.since_unix_ms, last_read_ms - kClockSkew / 1ms);
   EventReader anew(store_, std::move(lately));
-  anew.recent_ids_ = recent_ids_;
+  anew.given_ = given_;
   ASSIGN_OR_RETURN(std::vector<api::Event> events, anew.latest());
   cursor_ = std::move(anew.cursor_);
   floor_ = std::move(anew.floor_);
   read_ = std::move(anew.read_);
-  recent_ids_ = std::move(anew.recent_ids_);
+  given_ = std::move(anew.given_);
   return events;
 }
 
@@ -199,20 +199,20 @@ Result<std::vector<api::Event>> EventReader::latest() {
 }
 
 std::vector<api::Event> EventReader::take(const Snapshot& snapshot) {
-  constexpr size_t kRemembered = 1000;
+  constexpr size_t kRemembered = 100'000;
   std::vector<api::Event> events;
   for (const auto& [key, entry] : snapshot.entries) {
     if (is_forged(key, snapshot)) break;
     if (!read_.insert(key).second) continue;
     cursor_ = std::max(cursor_, key);
     Result<api::Event> event = event_in(snapshot, key);
-    if (!event.ok() || !matches(*event, filter_) ||
-        std::ranges::count(recent_ids_, event->id()) > 0)
+    if (!event.ok() || !matches(*event, filter_) || !given_.ids.insert(event->id()).second)
       continue;
-    recent_ids_.push_back(event->id());
-    if (recent_ids_.size() > kRemembered) recent_ids_.pop_front();
+    given_.oldest_first.push_back(event->id());
     events.push_back(*std::move(event));
   }
+  for (; given_.ids.size() > kRemembered; given_.oldest_first.pop_front())
+    given_.ids.erase(given_.oldest_first.front());
   const int64_t last = std::strtoll(cursor_.substr(keys::events().size(), 16).c_str(), nullptr, 16);
   floor_ = std::max(floor_, first_key_of(last - kSlack));
   read_.erase(read_.begin(), read_.lower_bound(floor_));

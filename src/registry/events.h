@@ -56,7 +56,11 @@ class EventReader {
   std::string cursor_;          // The last key that has been read.
   std::string floor_;           // No new key can come before it.
   std::set<std::string> read_;  // The keys from there on.
-  std::deque<std::string> recent_ids_;
+  // The ids of the latest that it has given, since a restore has it read a minute's worth again.
+  struct {
+    std::set<std::string> ids;
+    std::deque<std::string> oldest_first;
+  } given_;
 };
 
 }  // namespace caravan

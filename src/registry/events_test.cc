@@ -98,6 +98,20 @@ TEST_F(Events, AFollowerGoesOnAfterEtcdIsRestored) {
   EXPECT_THAT(read(reader), ElementsAre("4"));
 }
 
+TEST_F(Events, AFollowerRepeatsNothingOfABusyMinuteAfterARestore) {
+  std::vector<api::Event> kept(1100);
+  for (api::Event& event : kept) event = add("kept");
+  add("lost");
+  EventReader reader(store_, {});
+  EXPECT_EQ(read(reader).size(), kept.size() + 1);
+
+  std::destroy_at(&store_);
+  std::construct_at(&store_);
+  for (const api::Event& event : kept) must(record_events(store_, {&event, 1}));
+  add("new");
+  EXPECT_THAT(read(reader), ElementsAre("new"));
+}
+
 TEST_F(Events, AStrayKeyStopsNobody) {
   EventReader reader(store_, {});
   add("1");

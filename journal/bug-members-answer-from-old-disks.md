@@ -17,6 +17,9 @@ Answers from memory now carry a stamp, and an agent without the registry pauses 
 
 **What it cost.** After an outage of the majority, commands and commits wait up to 3 s longer.
 
-**What cannot be mended.** A host that stays silent for those 3 s proves the loss only when it calls. Until then its silence cannot be told from that of a dead host beside sound disks.
+**If every host is silent for those 3 s,** the data stays *unconfirmed* until one that was alive in it has shown a sound stamp. One is enough, since every live host has heard of nearly the last write.
+Meanwhile `host delete` needs `--force`, and `vm list` says that it may lack VMs. Whatever else destroys or makes something needs an agent, whose first call proves the loss. That costs one write at such a start.
 
-**The tests.** `roll_call_test.cc`, `PresenceTest.AnIdleHostHearsHowFarTheRegistryHasCome`, and `test_members_that_start_together_give_the_hosts_time_to_object`.
+**What cannot be mended.** Members that all have empty disks know of no host, and so are a new fleet until one calls. And a witness whose own disk is as old confirms old data. In both cases nothing that runs knows better.
+
+**The tests.** `roll_call_test.cc`, `test_old_disks_call_no_host_empty_while_every_host_is_silent`, `PresenceTest.AnIdleHostHearsHowFarTheRegistryHasCome`, and `test_members_that_start_together_give_the_hosts_time_to_object`.

@@ -74,7 +74,16 @@ Status make_folder(const fs::path& path) {
   std::vector<fs::path> missing;
   for (fs::path part = path; part.has_relative_path() && !fs::exists(part, failure);)
     part = missing.emplace_back(part).parent_path();
+  std::vector<fs::path> changed;
+  for (fs::path each = absolute_path(path); each.has_relative_path() && !fs::exists(each, failure);)
+    changed.push_back(each = each.parent_path());
   fs::create_directories(path, failure);
+  // Otherwise a power cut could take a new folder, with files that have been synced in it.
+  for (const fs::path& parent : changed) {
+    const Result<Fd> folder = open_file(parent, O_RDONLY | O_DIRECTORY);
+    if (!failure && folder.ok() && ::fsync(folder->get()) != 0)
+      failure.assign(errno, std::generic_category());
+  }
   if (failure) return as_invalid(with_errno(failure.value(), "cannot make " + path.string()));
   for (const fs::path& made : missing) {
     // A folder that may be written but not read cannot be synced.

@@ -45,7 +45,7 @@ Result<Report> serve(const Settings& settings, const MemberFlags& flags) {
     ASSIGN_OR_RETURN(options.security, Keyring::of_member(settings.certs));
     options.certs = settings.certs;
   }
-  const sigset_t endings = hold_endings();
+  const sigset_t endings = hold_endings_of_service();
   start_logging(flags.name);
   const Status outcome = member::run_member(options, endings);
   spdlog::default_logger()->flush();

@@ -16,6 +16,7 @@
 #include "control/fleet/rule_store.h"
 #include "hypervisor/simulated/scenario/layout.h"
 #include "registry/generation.h"
+#include "registry/roll_call.h"
 
 namespace caravan {
 namespace {
@@ -143,7 +144,9 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
 }
 
 Result<Report> list(const Client& client, const VmFilter& filter) {
-  const Status whole = check_nobody_awaited(client.store(), "be sure to list every VM");
+  constexpr const char* kAim = "be sure to list every VM";
+  Status whole = check_nobody_awaited(client.store(), kAim);
+  if (whole.ok()) whole = check_confirmed(client.store(), kAim);
   if (!absl::IsFailedPrecondition(whole)) RETURN_IF_ERROR(whole);
   if (!whole.ok()) warn(message_of(whole));
   ASSIGN_OR_RETURN(const std::vector<api::Vm> vms, list_vms(client, filter));

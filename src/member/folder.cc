@@ -31,21 +31,23 @@ bool is_there(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0 |
 Status erase(const fs::path& path) {
   std::error_code failure;
   fs::remove_all(path, failure);
-  return failure ? invalid("cannot remove {}: {}", path.string(), failure.message()) : ok();
+  return failure ? as_invalid(with_errno(failure.value(), "cannot remove " + path.string())) : ok();
 }
 
 // --data-dir may name some other folder by mistake, such as /var.
 Status erase_run(const fs::path& run) {
-  std::error_code absent;
-  for (const fs::path& entry : fs::directory_iterator(run, absent)) {
+  const Result<std::vector<fs::path>> entries = list_folder(run);
+  for (const fs::path& entry : entries.value_or(std::vector<fs::path>())) {
     const std::string name = entry.filename();
     if (!name.ends_with(":0") && name.find(Folder::kKeyName) == std::string::npos &&
         !name.starts_with(Folder::kScratchName)) {
       return invalid("{} is not a member's; --data-dir needs a folder of its own", entry.string());
     }
   }
-  if (absent == std::errc::not_a_directory)
+  const int cause = errno_of(entries.status());
+  if (cause == ENOTDIR)
     return invalid("{} is not a member's; --data-dir needs a folder of its own", run.string());
+  if (cause != ENOENT && cause != EACCES) RETURN_IF_ERROR(entries.status());
   Status erased = erase(run);
   if (erased.ok()) return erased;
   // Only root can remove what an interrupted command of root's has left.
@@ -80,7 +82,10 @@ Status hand_over(const fs::path& path) {
 Status make_private_folder(const fs::path& path) {
   if (is_there(path)) return ok();
   RETURN_IF_ERROR(make_folder(path.parent_path()));
-  if (::mkdir(path.c_str(), 0700) == 0) return hand_over(path);
+  if (::mkdir(path.c_str(), 0700) == 0) {
+    RETURN_IF_ERROR(hand_over(path));
+    return ::access(path.parent_path().c_str(), R_OK) == 0 ? flush(path.parent_path()) : ok();
+  }
   // The unit does not start a member again after a mistake in its settings.
   const bool may_pass = errno == ENOSPC || errno == EDQUOT || errno == EIO;
   const Status failure = os_error("cannot make {}", path.string());
@@ -101,13 +106,13 @@ bool lock_soon(const Fd& file, int kind) {
 Status move_file(const fs::path& from, const fs::path& to) {
   RETURN_IF_ERROR(flush(from));
   if (::rename(from.c_str(), to.c_str()) != 0) return os_error("cannot write {}", to.string());
-  return flush(fs::absolute(to).parent_path());
+  return flush(absolute_path(to).parent_path());
 }
 
 Result<Folder> Folder::open(const fs::path& path) {
   if (path.empty()) return invalid("--data-dir must name a folder");
   Folder folder;
-  folder.path_ = (fs::absolute(path) / "").lexically_normal().parent_path();
+  folder.path_ = (absolute_path(path) / "").lexically_normal().parent_path();
   RETURN_IF_ERROR(make_private_folder(folder.path_));
   Result<Fd> lock = open_file(folder.path_, O_RDONLY | O_DIRECTORY);
   if (!lock.ok()) return as_invalid(lock.status());

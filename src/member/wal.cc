@@ -48,18 +48,18 @@ using Files = std::set<fs::path, std::greater<>>;
 
 Result<Files> files_in(const fs::path& folder) {
   Files latest_first;
-  std::error_code failure;
-  for (const fs::path& file : fs::directory_iterator(folder, failure)) {
+  const Result<std::vector<fs::path>> files = list_folder(folder);
+  if (!files.ok()) return as_invalid(files.status());
+  for (const fs::path& file : *files) {
     if (file.extension() == ".wal") latest_first.insert(file);
   }
-  if (failure) return invalid("cannot read {}: {}", folder.string(), failure.message());
   return latest_first;
 }
 
 Result<std::string> read_whole(const fs::path& file) {
   std::error_code failure;
   const uintmax_t size = fs::file_size(file, failure);
-  if (failure) return invalid("cannot read {}: {}", file.string(), failure.message());
+  if (failure) return as_invalid(with_errno(failure.value(), "cannot read " + file.string()));
   return read_file(file, size);
 }
 

@@ -4,12 +4,16 @@
 
 #include "base/ids.h"
 #include "base/number.h"
+#include "registry/inventory.h"
 #include "registry/keys.h"
 
 namespace caravan {
 namespace {
 
 std::string uid_of(const records::Vm& vm) { return std::to_string(vm.uid()); }
+
+// In place of a generation, under keys::overruled.
+constexpr const char* kForGood = "deleted";
 
 }  // namespace
 
@@ -68,6 +72,25 @@ bool is_overruled(const Snapshot& snapshot, const records::Vm& copy, GenerationI
                   bool exists) {
   const Write mark = overruling_of(copy, generation);
   return exists ? snapshot.value_of(mark.key) == mark.value : snapshot.has(mark.key);
+}
+
+Status note_deleted_for_good(Store& store, std::span<const records::Vm> vms) {
+  ASSIGN_OR_RETURN(Findings findings, read_findings(store, vms));
+  std::vector<Transaction> parts;
+  for (const records::Vm& vm : vms) {
+    const auto has_it = [&](const auto& each) { return each.second.copy().uid() == vm.uid(); };
+    if (std::ranges::none_of(findings[vm.name()], has_it)) continue;
+    parts.push_back({.conditions = {Condition::absent(KeyRange::only(keys::vm(vm.name())))},
+                     .writes = {{overruling_of(vm, GenerationId::kNone).key, kForGood}}});
+  }
+  if (parts.empty()) return ok();
+  Transaction all;
+  all.add_parts(std::move(parts));
+  return store.transact(all).status();
+}
+
+bool is_deleted_for_good(const Snapshot& snapshot, const records::Vm& copy) {
+  return snapshot.has(overruling_of(copy, GenerationId::kNone).key, kForGood);
 }
 
 // Release 0.1.0 wrote a signature in place of the epoch.

@@ -33,6 +33,10 @@ Write overruling_of(const records::Vm& vm, GenerationId generation);
 bool is_overruled(const Snapshot& snapshot, const records::Vm& copy, GenerationId generation,
                   bool exists);
 
+// After a forced deletion: no copy of these that a host has reported may be revived.
+Status note_deleted_for_good(Store& store, std::span<const records::Vm> vms);
+bool is_deleted_for_good(const Snapshot& snapshot, const records::Vm& copy);
+
 bool is_bequeathed(const Snapshot& snapshot, const records::Vm& copy);
 // The record that a bequest makes has an epoch which a real move may use too.
 Write guess_of(const records::Vm& record);

@@ -35,6 +35,16 @@ TEST_F(RollCalls, OneEndsWhenEachHostThatWasAliveHasShownASoundStamp) {
   EXPECT_FALSE(roll_call_.is_on());
 }
 
+TEST_F(RollCalls, TheDataIsUnconfirmedUntilOneOfThoseHostsHasSpoken) {
+  calls::Request ahead = heartbeat_of(a_);
+  ahead.mutable_stamp()->set_revision(1'000'000);
+  hear(ahead);
+  hear(heartbeat_of(start("new")));
+  EXPECT_THAT(check_confirmed(*store_, "tell"), FailsWith(Code::kFailedPrecondition, "such as a"));
+  hear(heartbeat_of(b_));
+  must(check_confirmed(*store_, "tell"));
+}
+
 TEST_F(RollCalls, ARecoveryTakesItsPlace) {
   must(await_hosts(*store_, generation(), {{"d"}}));
   must(roll_call_.wait());

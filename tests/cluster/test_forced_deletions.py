@@ -1,10 +1,12 @@
 """A VM that is deleted while its host is away does not come back, whoever may no longer delete."""
 
+import shutil
 import time
 
 import pytest
 from harness import FAILED, GuestClient, wait_until
 from harness.clients import BROKEN
+from harness.members import certify_members
 
 
 @pytest.fixture
@@ -51,6 +53,20 @@ def test_it_stays_deleted_if_the_certificate_has_expired_meanwhile(cluster, host
     wait_until(lambda: time.time() * 1000 > issued["expires_unix_ms"], "its expiry")
     host.start()
     assert host.copies() == 0
+
+
+def test_it_stays_deleted_under_a_new_authority(cluster, host):
+    host.kill_agent()
+    cluster.cli("vm", "delete", "vm", "--force")
+    cluster.etcd.kill()
+    shutil.rmtree(cluster.certs)
+    cluster.cli("certs", "init", cluster.certs)
+    certify_members(cluster.certs, cluster.etcd)
+    cluster.etcd.start()
+    cluster.cli("certs", "issue", cluster.certs, "--host", "a")
+    host.start()
+    host.wait_for_log("VM vm is ended")
+    assert not cluster.vms()
 
 
 def test_an_operator_who_was_revoked_while_the_host_was_away_deletes_nothing(cluster, host):

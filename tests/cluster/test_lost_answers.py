@@ -85,6 +85,22 @@ def test_nor_if_its_agent_ends_before_etcd_is_back(cluster, reboots):
         assert states == {"made": "lost" if reboots else "running"}
 
 
+def test_nor_if_the_next_agent_cannot_list_its_notes_at_first(cluster):
+    with Gate(cluster) as gate:
+        host = add_gated_host(cluster, gate)
+        gate.close_after(host_call("add_vms"))
+        assert "did not answer" in cluster.cli.error(*CREATION, expect=FAILED)
+        host.kill_agent()
+        host.command[host.command.index(gate.url)] = cluster.etcd.url
+        notes = host.state_dir / "a.unmade"
+        aside = notes.rename(host.state_dir / "aside")
+        notes.touch()
+        host.start()
+        notes.unlink()
+        aside.rename(notes)
+        wait_until(lambda: not cluster.vms(), "the records to be taken back")
+
+
 def plant_vms(cluster, count):
     """Records of VMs on host `a`. Their uids are 128 and up, and so take two bytes each."""
     names, writes = [], []

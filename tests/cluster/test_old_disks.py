@@ -54,6 +54,18 @@ def test_members_that_start_together_give_the_hosts_time_to_object(make_cluster,
     wait_until(lambda: "vm" in cluster.vms(), "the host to prove the loss")
 
 
+def test_old_disks_call_no_host_empty_while_every_host_is_silent(make_cluster):
+    cluster = make_cluster(make_etcd=WatchedMembers)
+    a = lose_a_vms_record(cluster, "old")
+    cluster.etcd.start()
+    assert "no host has yet confirmed" in cluster.cli.run("vm", "list").stderr
+    wait_until(lambda: not value_at(cluster.etcd.leader(), "/caravan/hosts/a/alive"), "its lapse")
+    assert "no host has yet confirmed" in cluster.cli.error("host", "delete", "a", expect=FAILED)
+    a.thaw()
+    wait_until(lambda: not cluster.cli.run("vm", "list").stderr, "the recovery")
+    assert list(cluster.vms()) == ["vm"]
+
+
 def test_a_vouch_that_was_left_over_lets_no_old_disk_vote(make_cluster, tmp_path):
     etcd = make_cluster(make_etcd=WatchedMembers).etcd
     one, two, three = etcd

@@ -43,6 +43,20 @@ def erase_under(cluster, *prefixes):
         etcdctl(cluster, "operator", "del", "--prefix", f"/caravan/{prefix}")
 
 
+def test_no_copy_of_a_vm_that_was_deleted_by_force_is_revived(cluster, hosts, vm):
+    _, b = hosts
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    finding = ("operator", "get", f"/caravan/findings/{vm}/b")
+    wait_until(lambda: etcdctl(cluster, *finding).stdout, "b to report its copy")
+    cluster.cli("vm", "delete", vm, "--force")
+    revival = ("vm", "revive", vm, "--host", "b", "--force")
+    assert "has been deleted" in cluster.cli.error(*revival, expect=FAILED)
+    cluster.cli("vm", "discard", vm, "--host", "b")
+
+
 @pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])
 def test_a_host_that_was_passed_over_by_a_revival_stops_its_copy(cluster, hosts, vm, deleted):
     _, b = hosts

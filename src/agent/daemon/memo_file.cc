@@ -48,7 +48,10 @@ void MemoFile::write() {
   const records::Memo memo = registry_.membership().memo();
   const std::string essence = fmt::format("{} {} {}", memo.stamp().generation(),
                                           memo.registration().incarnation(), memo.hook());
-  if (essence != durable_) make_folder(file_.parent_path()).IgnoreError();
+  if (std::error_code unknown; essence != durable_ && !exists(file_, unknown) && !unknown) {
+    make_folder(file_.parent_path()).IgnoreError();
+    replace_file(file_, "", 0600).IgnoreError();  // So that its name is on the disk too.
+  }
   const Result<Fd> file = open_file(file_, O_WRONLY | O_CREAT | O_NONBLOCK);
   if (file.ok() && google::protobuf::util::SerializeDelimitedToFileDescriptor(memo, file->get()) &&
       essence != durable_ && ::fsync(file->get()) == 0)

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/number.h"
+#include "registry/backoff.h"
 
 namespace caravan {
 namespace {
@@ -21,7 +22,7 @@ Result<std::string> write_note(Folder& folder, const std::vector<records::Vm>& r
 
 Status obey_note(Host& host, const std::string& note) {
   const size_t count = parse_number<size_t>(note.substr(note.find('.') + 1)).value_or(0);
-  if (count == 0 || count > kMaxGroup) return invalid("{} is not a note", note);
+  if (count == 0 || count > kMaxGroup) return error(Code::kDataLoss, "{} is not a note", note);
   std::vector<uint64_t> uids(count);
   RETURN_IF_ERROR(host.unmade->read(note, 0, std::as_writable_bytes(std::span(uids))));
   ASSIGN_OR_RETURN(std::vector<records::Vm> records, host.registry.own_vms());
@@ -29,6 +30,23 @@ Status obey_note(Host& host, const std::string& note) {
                 [&](const records::Vm& vm) { return std::ranges::count(uids, vm.uid()) == 0; });
   RETURN_IF_ERROR(host.registry.remove_vms(records));
   return host.unmade->remove(note);
+}
+
+// A note that is damaged is passed over, since it will stay so.
+Status obey_notes(Host& host) {
+  const Result<std::vector<std::string>> notes = host.unmade->list();
+  if (!notes.ok()) return absl::IsNotFound(notes.status()) ? ok() : notes.status();
+  Status all;
+  for (const std::string& note : *notes) {
+    Status obeyed = obey_note(host, note);
+    if (absl::IsUnavailable(obeyed)) return obeyed;
+    if (absl::IsDataLoss(obeyed)) {
+      spdlog::warn("VMs that were never made may be listed as lost: {}", message_of(obeyed));
+    } else {
+      all.Update(obeyed);
+    }
+  }
+  return all;
 }
 
 }  // namespace
@@ -46,12 +64,12 @@ Status take_back_records(Host& host, const std::vector<records::Vm>& records) {
 // No write of an earlier agent can land any more.
 Status take_back_noted_records(Host& host) {
   if (host.unmade == nullptr) return ok();
-  for (const std::string& note : host.unmade->list().value_or(std::vector<std::string>())) {
-    Status obeyed = obey_note(host, note);
-    if (absl::IsUnavailable(obeyed)) return obeyed;
-    if (!obeyed.ok())
-      spdlog::warn("VMs that were never made may be listed as lost: {}", message_of(obeyed));
-  }
+  Status obeyed = obey_notes(host);
+  if (obeyed.ok() || absl::IsUnavailable(obeyed)) return obeyed;
+  spdlog::warn("VMs that were never made may be listed as lost for now: {}", message_of(obeyed));
+  host.platform.spawn("unrecord", [&host] {
+    for (Backoff pauses(1s, 1min); !obey_notes(host).ok();) host.platform.sleep(pauses.next());
+  });
   return ok();
 }
 

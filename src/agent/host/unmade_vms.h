@@ -12,7 +12,8 @@ namespace caravan {
 // Removes the records. If etcd is away, that goes on in the background, and they are noted in the
 // host's folder for its next agent. It fails if they could be neither removed nor noted.
 Status take_back_records(Host& host, const std::vector<records::Vm>& records);
-// For a new agent. It fails only if etcd is away, and may then be called again.
+// For a new agent. It fails only if etcd is away, and may then be called again. Notes that
+// cannot be read yet are tried again in the background.
 Status take_back_noted_records(Host& host);
 
 }  // namespace caravan

@@ -15,6 +15,7 @@
 #include "registry/guarded_store.h"
 #include "registry/host_removal.h"
 #include "registry/keys.h"
+#include "registry/roll_call.h"
 
 namespace caravan {
 namespace {
@@ -175,7 +176,9 @@ Status check_nothing_lost(const std::string& name, const Losses& losses) {
 // After a loss of data, the records say only what the host once had.
 Status check_all_is_known(Store& store, const std::string& name, bool force, Losses& losses) {
   ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(store, name));
-  losses.may_be_more = hearing.awaited || hearing.given_up;
+  const Status confirmed = check_confirmed(store, "delete a host without --force");
+  if (!force || !absl::IsFailedPrecondition(confirmed)) RETURN_IF_ERROR(confirmed);
+  losses.may_be_more = hearing.awaited || hearing.given_up || !confirmed.ok();
   if (hearing.awaited && !force) {
     return error(Code::kFailedPrecondition,
                  "host {} has not said what it has since etcd lost data, and may have VMs; start "

@@ -80,6 +80,13 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
   std::vector<KeyRange> ranges = marks_against({&copy, 1});
   ranges.push_back(KeyRange::only(keys::tombstone(host, std::to_string(copy.uid()))));
   ASSIGN_OR_RETURN(const Snapshot marks, client.store().read(ranges));
+  if (is_deleted_for_good(marks, copy)) {
+    return error(
+        Code::kFailedPrecondition,
+        "VM {0} has been deleted with --force; free this copy with `caravan vm discard {0} "
+        "--host {1}`",
+        name, host);
+  }
 
   api::ReviveVmRequest request;
   request.set_name(name);

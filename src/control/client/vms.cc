@@ -13,6 +13,7 @@
 #include "registry/deletion.h"
 #include "registry/generation.h"
 #include "registry/keys.h"
+#include "registry/marks.h"
 
 namespace caravan {
 namespace {
@@ -270,6 +271,7 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
     if (!written) return false;
     lingering = end_deleted(client, orders, sightings);
   }
+  if (force) note_deleted_for_good(client.store(), records_of(sightings)).IgnoreError();
   erase_labels(client.store(), records_of(sightings)).IgnoreError();  // They bind no later VM.
   return true;
 }

@@ -17,7 +17,9 @@
 #include <optional>
 #include <unordered_map>
 
+#include <grpcpp/alarm.h>
 #include "base/accept/accept.h"
+#include "base/insist.h"
 #include "base/threads.h"
 #include "security/api_connections.h"
 #include "security/grpc_security.h"
@@ -42,6 +44,21 @@ constexpr Duration kSweepInterval = 500ms;
 constexpr Duration kRationInterval = 10ms;  // A fast network brings some 10 MiB in that time.
 
 Status unvetted() { return error(Code::kPermissionDenied, "the call was not vetted"); }
+
+// gRPC does not notice if it was refused one of its first threads. The server would then run for
+// good, and never work. An alarm needs both its timer and its executor.
+void insist_on_grpcs_threads() {
+  static std::atomic<bool> rung = false;
+  [[gnu::used]] static const grpc::Alarm* const alarm = [] {
+    auto* const made = new grpc::Alarm;
+    made->Set(to_deadline(Clock::now() + 1ms), [](bool) { rung = true; });
+    return made;
+  }();
+  insist("start gRPC's threads", [] {
+    errno = EAGAIN;
+    return rung.load();
+  });
+}
 
 void set_limits(grpc::ServerBuilder& builder, bool for_a_fleet) {
   const size_t bytes = kMostBufferBytes + (for_a_fleet ? kBytesForAFleet : 0);
@@ -251,6 +268,7 @@ Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, std::share
   for (grpc::Service* const service : services) builder.RegisterService(service);
   api->server_ = builder.BuildAndStart();
   if (!api->server_) return error(Code::kInternal, "cannot start the server of the API");
+  insist_on_grpcs_threads();
   api->accepting_ =
       own_thread([self = api.get()](const std::stop_token& stop) { self->accept_all(stop); });
   return api;

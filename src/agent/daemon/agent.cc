@@ -96,6 +96,13 @@ Search search_for(const AgentOptions& options, const sigset_t& endings) {
   return search;
 }
 
+Status outlast_predecessor(const AgentOptions& options, const sigset_t& endings) {
+  return persist(search_for(options, endings), [&] {
+    const Status taken = listen_on(options.listen).status();
+    return errno_of(taken) == EADDRINUSE && an_agent_may_be_ending() ? taken : ok();
+  });
+}
+
 // The state folder's token counts only if it finds something. Otherwise this waits for etcd's.
 Result<Orphans> find_inheritance(const AgentOptions& options, HostRegistry& registry,
                                  const sigset_t& endings) {
@@ -357,6 +364,7 @@ Status run_agent(const AgentOptions& options) {
   NoticeReader notices(options, events);
   Uptime uptime(options);
   Ports ports(options, tls, events, notices, uptime, memo);
+  RETURN_IF_ERROR(outlast_predecessor(options, endings));
   RETURN_IF_ERROR(ports.listen());
 
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));

@@ -260,6 +260,8 @@ void kill_sweepers(const std::string& token) {
 Result<Orphans> look_once(const std::string& token, const Search& search) {
   Result<HostClaim> taken = HostClaim::take(token, search.state_folder, search.marks);
   if (!taken.ok()) kill_sweepers(token);
+  if (!taken.ok() && an_agent_may_be_ending())
+    return Status(Code::kInternal, taken.status().message());
   ASSIGN_OR_RETURN(HostClaim claim, std::move(taken));
   Scan scan(claim, search);
   RETURN_IF_ERROR(scan.run());
@@ -333,6 +335,16 @@ Result<std::string> recover_token_once(const HostTraits& host, const Search& sea
 }
 
 }  // namespace
+
+bool an_agent_may_be_ending() {
+  return std::ranges::any_of(all_processes().value_or(std::vector<pid_t>()), [](pid_t pid) {
+    if (read_about(pid, "comm").value_or("") != "caravan\n") return false;
+    const std::string status = read_about(pid, "status").value_or("");
+    const bool over =
+        absl::StrContains(status, "\nState:\tZ") && absl::StrContains(status, "\nThreads:\t1\n");
+    return !over && is_dying(pid);
+  });
+}
 
 Status persist(const Search& search, const std::function<Status()>& attempt) {
   const Instant began = Clock::now();

@@ -51,6 +51,10 @@ Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& l
 // The same while a VM has no agent, and was started by one of another host at this one's address.
 Status check_none_abandoned(const HostClaim& claim);
 
+// Whether an agent or a sweeper may be ending. It keeps its locks and ports until the kernel has
+// unmapped its arena, which can take many seconds.
+bool an_agent_may_be_ending();
+
 // Repeats `attempt` while what stands in its way may pass.
 Status persist(const Search& search, const std::function<Status()>& attempt);
 

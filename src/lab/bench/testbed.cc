@@ -16,7 +16,7 @@ Launch launch_on(const Node& node) { return {node.ip, node.space->command_prefix
 
 void copy_logs(const fs::path& cluster, const fs::path& target) {
   std::error_code ignored;
-  for (const fs::path& daemon : fs::directory_iterator(cluster, ignored)) {
+  for (const fs::path& daemon : list_folder(cluster).value_or(std::vector<fs::path>())) {
     fs::copy_file(daemon / "log", target / (daemon.filename().string() + ".log"),
                   fs::copy_options::overwrite_existing, ignored);
   }

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/file.h"
 #include "base/process.h"
 #include "lab/cluster/daemon.h"
 #include "security/x509.h"
@@ -21,10 +22,10 @@ using Paths = std::vector<fs::path>;
 constexpr const char* kMark = "made-by-caravan";
 
 Result<Paths> entries_of(const fs::path& folder) {
-  std::error_code failure;
-  Paths entries(fs::directory_iterator(folder, failure), fs::directory_iterator{});
-  if (!failure || failure == std::errc::no_such_file_or_directory) return entries;
-  return invalid("cannot list {}: {}", folder.string(), failure.message());
+  Result<Paths> entries = list_folder(folder);
+  if (entries.ok()) return entries;
+  if (errno_of(entries.status()) == ENOENT) return Paths();
+  return as_invalid(entries.status());
 }
 
 bool has(const fs::path& folder, const char* file) {

@@ -35,6 +35,7 @@ Result<Report> list(const Client& client, const HostFilter& filter) {
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
+  RETURN_IF_ERROR(client.host(name).status());
   ASSIGN_OR_RETURN(const api::Host host, show_host(client, name));
   return Report{as_json(host), format_details(host)};
 }
@@ -64,7 +65,7 @@ template <bool kCordoned>
 Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
   Registry& registry = client.registry();
   for (const std::string& name : flags.names) {
-    RETURN_IF_ERROR(registry.host(name).status());
+    RETURN_IF_ERROR(client.host(name).status());
     if (!kCordoned) RETURN_IF_ERROR(check_not_held(client.store(), name));
   }
   Report report;

@@ -67,7 +67,7 @@ Result<Report> move_as_named(const Client& client, const MoveFlags& flags, bool 
     return invalid("{} is both the source and the destination: name another host with --to",
                    flags.source);
   }
-  ASSIGN_OR_RETURN(const HostEntry destination, client.registry().host(flags.destination));
+  ASSIGN_OR_RETURN(const HostEntry destination, client.host(flags.destination));
   RETURN_IF_ERROR(check_same_api(flags.destination, destination.record.version()));
   // Kept so that the calls below share a connection.
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));

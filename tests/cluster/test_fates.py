@@ -4,9 +4,10 @@ import os
 import signal
 
 import test_second_copies
-from harness import apply_herd, wait_until
-from harness.gate import Gate
+from harness import FAILED, apply_herd, wait_until
+from harness.gate import Gate, host_call
 from test_amnesia import create
+from test_awaited_hosts import assert_waits, forget_moves
 from test_forged_endings import value_of
 from test_second_copies import drain_until, give_up_on_b, wait_for_quarantine
 
@@ -74,6 +75,28 @@ def test_a_vm_with_no_copy_is_lost_though_another_of_its_group_is_in_quarantine(
     wait_for_quarantine(a, kept)
     wait_until(lambda: cluster.vms()[dead]["state"] == "lost", "the loss")
     assert cluster.vms()[kept]["state"] == "unknown"
+
+
+def test_a_vm_is_unknown_until_its_host_has_heard_that_it_is_revived(cluster):
+    with Gate(cluster) as gate:
+        a = cluster.add_host("a", flags=("--etcd", gate.url))
+        b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+        (vm,) = apply_herd(cluster, count=1)
+        drain_until(cluster, "confirmed")
+        reboot(b)
+        wait_for_quarantine(a, vm)
+        gate.close_after(host_call("revive_vm"))
+        said = cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
+        assert "may have been revived" in said and cluster.placement() == {("a", "unknown")}
+        gate.open()
+        wait_until(lambda: cluster.placement() == {("a", "running")}, "the revival")
+
+
+def test_a_host_that_the_registry_has_forgotten_is_not_said_not_to_exist(cluster):
+    a, _, _ = forget_moves(cluster, "c")
+    a.start()
+    assert_waits(cluster, "b", "drain", "a", "--to", "c")
+    assert_waits(cluster, "b", "host", "show", "c")
 
 
 def test_a_forced_deletion_says_that_the_vm_of_a_silent_host_may_still_run(cluster):

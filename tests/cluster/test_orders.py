@@ -5,10 +5,11 @@ The unit test `Orders` tries every order to the registry. These try the real way
 
 import contextlib
 
+import grpc
 import pytest
 from harness import FAILED, wait_until
 from harness.gate import Gate
-from harness.intruder import put
+from harness.intruder import api_channel, encoded, put
 from test_amnesia import create
 
 ORDER = b"/caravan-receipts/"
@@ -66,6 +67,27 @@ def test_silence_before_it_leaves_none(cluster, gate):
     gate.close_at(b"/caravan/labels/")
     said = cluster.cli.error("vm", "label", "x", "role=db", "--etcd", gate.url, expect=FAILED)
     assert "did not answer" in said and "may have" not in said
+
+
+def arrives_late(cluster, method, kind, text):
+    """A command's request as it is first sent. Its caller has gone, and so does not repeat it."""
+    with api_channel(cluster, "a", "operator") as channel, contextlib.suppress(grpc.RpcError):
+        call = channel.unary_unary(f"/caravan.api.Agent/{method}")
+        call(encoded(kind, text), timeout=30, metadata=[("caravan-after-order", "0")])
+
+
+def test_an_order_that_reaches_its_agent_late_undoes_no_later_one(cluster):
+    cluster.add_host("a")
+    create(cluster, "x", "a")
+    cluster.cli("vm", "pause", "x")
+    cluster.cli("vm", "resume", "x")
+    arrives_late(cluster, "PauseVms", "api.VmOrder", 'names: "x"')
+    assert cluster.placement() == {("a", "running")}
+
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    arrives_late(cluster, "DeleteTemplate", "api.DeleteTemplateRequest", 'name: "t" force: true')
+    assert "t" in [each["name"] for each in cluster.cli("template", "list")]
+    assert not any(event["error"] for event in cluster.cli("events"))
 
 
 def test_a_damaged_rule_stops_moves_but_no_listing(cluster):

@@ -132,6 +132,13 @@ grpc::Status Service::serve(const Context* context, Reply* reply, Call call) con
   });
 }
 
+template <typename... Rest>
+grpc::Status Service::serve_in_order(Context* context, const std::vector<std::string>& subjects,
+                                     Rest... rest) {
+  const grpc::Status taken = serve(context, [&] { return orders_.take(*context, subjects); });
+  return taken.ok() ? serve(context, rest...) : taken;
+}
+
 Status Service::after_dry_runs(const Context* context, const std::function<Status()>& call) const {
   constexpr Duration kPatience = 10s;
   const auto dry_run = [&]() -> std::shared_ptr<Outbound> {
@@ -169,6 +176,7 @@ std::string Service::caller(const Context* context) const {
 
 grpc::Status Service::record(const Context* context, Deed deed, grpc::Status outcome) const {
   if (!ApiServer::admission().ok()) return outcome;  // Or anybody could fill the log, and etcd.
+  if (OrderNumbers::is_refusal(outcome)) return outcome;
   const bool named = check_name("migration", deed.migration).ok();
   spdlog::info("operator={} action={} result={} {}{}{}{}", caller(context), deed.action,
                outcome.ok() ? "ok" : "failed", named ? "migration=" + deed.migration + " " : "",
@@ -243,7 +251,7 @@ grpc::Status Service::CheckEmpty(Context* context, const api::Empty*, api::Empti
 
 grpc::Status Service::ExpectRestart(Context* context, const api::RestartExpectation* request,
                                     api::Empty*) {
-  return serve(context, [&]() -> Status {
+  return serve_in_order(context, {"~restart"}, [&]() -> Status {
     ASSIGN_OR_RETURN(const bool news, uptime_.expect_restart(request->expected()));
     const char* const what =
         request->expected() ? "a restart is expected" : "no restart is expected";
@@ -263,6 +271,7 @@ grpc::Status Service::CreateTemplate(Context* context,
       return true;
     });
   });
+  orders_.note({name});
   return record(context, {"create-template", "template " + name}, outcome);
 }
 
@@ -271,6 +280,7 @@ grpc::Status Service::FetchTemplate(Context* context, const api::FetchTemplateRe
   const grpc::Status outcome = serve(context, reply, [&] {
     return exchange_->fetch(*request, [&] { return context->IsCancelled(); });
   });
+  orders_.note({request->name()});
   return record(context, {"copy-template", "template " + request->name()}, outcome);
 }
 
@@ -285,7 +295,7 @@ grpc::Status Service::UndoFetch(Context* context, const api::FetchTemplateReques
 
 grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplateRequest* request,
                                      api::Empty*) {
-  const grpc::Status outcome = serve(context, [&] {
+  const grpc::Status outcome = serve_in_order(context, {request->name()}, [&] {
     return request->only_if_unused()
                ? templates_->remove_if_unused(request->name(), request->force(), request->digest())
                : templates_->remove(request->name(), request->force(), request->digest());
@@ -325,6 +335,7 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
     for (const records::Vm& vm : made) (*list.mutable_uids())[vm.name()] = vm.uid();
     return list;
   });
+  orders_.note({names.names().begin(), names.names().end()});
   return record(context, {"create", listed(names.names())}, outcome);
 }
 
@@ -356,22 +367,26 @@ grpc::Status Service::GetWorkload(Context* context, const api::Name* request,
 }
 
 grpc::Status Service::PauseVms(Context* context, const api::VmOrder* request, api::VmList* reply) {
-  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
-    const auto wanted = [&] { return check_wanted(context); };
-    RETURN_IF_ERROR(
-        after_dry_runs(context, [&] { return pauses_.give(*host_, *request, true, wanted); }));
-    return describe_vms(*host_, *migrations_, names_in(*request));
-  });
+  const grpc::Status outcome =
+      serve_in_order(context, {request->names().begin(), request->names().end()}, reply,
+                     [&]() -> Result<api::VmList> {
+                       const auto wanted = [&] { return check_wanted(context); };
+                       RETURN_IF_ERROR(after_dry_runs(
+                           context, [&] { return pauses_.give(*host_, *request, true, wanted); }));
+                       return describe_vms(*host_, *migrations_, names_in(*request));
+                     });
   return record(context, {"pause", listed(request->names())}, outcome);
 }
 
 grpc::Status Service::ResumeVms(Context* context, const api::VmOrder* request, api::VmList* reply) {
-  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
-    const auto wanted = [&] { return check_wanted(context); };
-    RETURN_IF_ERROR(
-        after_dry_runs(context, [&] { return pauses_.give(*host_, *request, false, wanted); }));
-    return describe_vms(*host_, *migrations_, names_in(*request));
-  });
+  const grpc::Status outcome =
+      serve_in_order(context, {request->names().begin(), request->names().end()}, reply,
+                     [&]() -> Result<api::VmList> {
+                       const auto wanted = [&] { return check_wanted(context); };
+                       RETURN_IF_ERROR(after_dry_runs(
+                           context, [&] { return pauses_.give(*host_, *request, false, wanted); }));
+                       return describe_vms(*host_, *migrations_, names_in(*request));
+                     });
   return record(context, {"resume", listed(request->names())}, outcome);
 }
 
@@ -472,21 +487,23 @@ grpc::Status Service::CancelMigration(Context* context, const api::Name* request
 
 grpc::Status Service::PauseMigration(Context* context, const api::Name* request,
                                      api::Migration* reply) {
-  const grpc::Status outcome =
-      serve(context, reply, [&] { return migrations_->pause(request->name(), caller(context)); });
+  const grpc::Status outcome = serve_in_order(context, {request->name()}, reply, [&] {
+    return migrations_->pause(request->name(), caller(context));
+  });
   return record(context, {"pause", "the migration", request->name()}, outcome);
 }
 
 grpc::Status Service::ResumeMigration(Context* context, const api::Name* request,
                                       api::Migration* reply) {
-  const grpc::Status outcome =
-      serve(context, reply, [&] { return migrations_->resume(request->name()); });
+  const grpc::Status outcome = serve_in_order(context, {request->name()}, reply,
+                                              [&] { return migrations_->resume(request->name()); });
   return record(context, {"resume", "the migration", request->name()}, outcome);
 }
 
 grpc::Status Service::SetMigration(Context* context, const api::SetMigrationRequest* request,
                                    api::Migration* reply) {
-  const grpc::Status outcome = serve(context, reply, [&] { return migrations_->set(*request); });
+  const grpc::Status outcome =
+      serve_in_order(context, {request->id()}, reply, [&] { return migrations_->set(*request); });
   std::vector<std::string> changes;
   if (const uint64_t rate = request->bandwidth_bits_per_s(); request->has_bandwidth_bits_per_s())
     changes.push_back(rate > 0 ? fmt::format("bandwidth to {} bit/s", rate)
@@ -501,11 +518,13 @@ grpc::Status Service::SetMigration(Context* context, const api::SetMigrationRequ
 
 grpc::Status Service::ReviveVm(Context* context, const api::ReviveVmRequest* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] { return revive_vm(*host_, *request); });
+  orders_.note({request->name()});
   return record(context, {"revive", "VM " + request->name()}, outcome);
 }
 
 grpc::Status Service::DiscardVm(Context* context, const api::Name* request, api::Empty*) {
-  const grpc::Status outcome = serve(context, [&] { return discard_vm(*host_, request->name()); });
+  const grpc::Status outcome = serve_in_order(context, {request->name()},
+                                              [&] { return discard_vm(*host_, request->name()); });
   return record(context, {"discard", "the copy of VM " + request->name()}, outcome);
 }
 
@@ -513,7 +532,12 @@ grpc::Status Service::ClaimHook(Context* context, const api::HookClaim* request,
                                 api::HookClaim* reply) {
   *reply = *request;
   return serve_even_late(context, [&]() -> Status {
-    if (request->running()) RETURN_IF_ERROR(check_wanted(context));
+    if (request->running()) {
+      RETURN_IF_ERROR(check_wanted(context));
+      RETURN_IF_ERROR(orders_.take(*context, {"~hook"}));
+    } else {
+      orders_.note({"~hook"});
+    }
     ASSIGN_OR_RETURN(const bool news, memo_.note_hook(request->roll(), request->running()));
     const char* const action = request->running() ? "begin-hook" : "end-hook";
     if (news) record(context, {action, "the hook of roll " + request->roll()}, {});

@@ -17,6 +17,7 @@
 #include "base/cached.h"
 #include "base/mutex.h"
 #include "proto/agent.grpc.pb.h"
+#include "security/order_numbers.h"
 
 namespace caravan {
 
@@ -84,6 +85,10 @@ class Service final : public api::Agent::Service {
   grpc::Status serve(const Context* context, const std::function<Status()>& call) const;
   template <typename Reply, typename Call>
   grpc::Status serve(const Context* context, Reply* reply, Call call) const;
+  // The same for an order that a later one for the same `subjects` may have overtaken.
+  template <typename... Rest>
+  grpc::Status serve_in_order(Context* context, const std::vector<std::string>& subjects,
+                              Rest... rest);
   // For a call that only takes something back, and so is better late than never.
   grpc::Status serve_even_late(const Context* context, const std::function<Status()>& call) const;
   // A dry run has its VMs for a second or so, and must make no order fail. `call` fails without
@@ -104,6 +109,7 @@ class Service final : public api::Agent::Service {
   MemoFile& memo_;
   const OwnState& state_;
   PauseOrders pauses_;
+  OrderNumbers orders_;
   mutable OpenCalls open_calls_{security_};
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;

@@ -8,8 +8,10 @@
 #include "control/client/release.h"
 #include "control/client/unsettled.h"
 #include "registry/deletion.h"
+#include "registry/doubt.h"
 #include "registry/validation.h"
 #include "security/grpc_security.h"
+#include "security/order_numbers.h"
 #include "security/signs.h"
 
 namespace caravan {
@@ -109,12 +111,13 @@ Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::Temp
 
 AgentClient::AgentClient(std::string host, std::string address,
                          std::shared_ptr<grpc::Channel> channel, std::string version,
-                         Security security)
+                         Security security, OrdersSent sent)
     : host_(std::move(host)),
       address_(std::move(address)),
       version_(std::move(version)),
       channel_(std::move(channel)),
       stub_(api::Agent::NewStub(channel_)),
+      sent_(std::move(sent)),
       security_(std::move(security)) {}
 
 // A call hears of a broken connection a moment before its channel does.
@@ -135,12 +138,16 @@ Status AgentClient::explain(const grpc::Status& status) const {
                host_, address_, late ? "timed out" : printable(status.error_message()));
 }
 
-Status AgentClient::ask(const Call& call) const {
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + kAnswerTimeout);
-  const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
-  return explain(call(context));
+grpc::Status AgentClient::send(const Call& call, Duration limit) const {
+  const auto deadline = std::chrono::system_clock::now() + limit;
+  return call_in_order([&](grpc::ClientContext& context) {
+    context.set_deadline(deadline);
+    const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
+    return call(context);
+  });
 }
+
+Status AgentClient::ask(const Call& call) const { return explain(send(call, kAnswerTimeout)); }
 
 AgentClient AgentClient::within(Duration limit) const {
   AgentClient hasty = *this;
@@ -174,20 +181,16 @@ Status AgentClient::conclude(const grpc::Status& status, Duration limit, Effect 
                        host_, format_duration(limit))
                : Status(Code::kUnavailable, verdict.message());
   }
-  if (effect == Effect::kNone || !is_silence(status)) return said;
-  return error(Code::kUnavailable,
-               "{}; it may have carried out the order all the same, or yet do so",
-               message_of(said));
+  if (effect == Effect::kNone) return said;
+  if (status.ok() && sent_) *sent_ = true;
+  return is_silence(status) ? with_doubt(said) : said;
 }
 
 Status AgentClient::work(const Call& call, Duration limit, Effect effect) const {
   RETURN_IF_ERROR(check_same_api(host_, version_));
   if (effect == Effect::kChange) RETURN_IF_ERROR(connect());
   limit = std::min(limit, most_);
-  grpc::ClientContext context;
-  const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
-  context.set_deadline(std::chrono::system_clock::now() + limit);
-  return conclude(call(context), limit, effect);
+  return conclude(send(call, limit), limit, effect);
 }
 
 Status AgentClient::stream(const StreamCall& call, Duration limit, Effect effect,

@@ -15,6 +15,7 @@
 #include "base/status.h"
 #include "control/client/deadline.h"
 #include "proto/agent.grpc.pb.h"
+#include "registry/receipts.h"
 #include "security/credentials.h"
 
 namespace caravan {
@@ -42,7 +43,7 @@ class AgentClient {
   using PageSource = std::function<Result<std::string>()>;
 
   AgentClient(std::string host, std::string address, std::shared_ptr<grpc::Channel> channel,
-              std::string version = "", Security security = nullptr);
+              std::string version = "", Security security = nullptr, OrdersSent sent = nullptr);
 
   const std::string& host() const { return host_; }
   // The same agent, for a caller who can allow no work more than `limit`.
@@ -112,6 +113,7 @@ class AgentClient {
   using StreamCall = std::function<grpc::Status(grpc::ClientContext&, Watchdog&)>;
   enum class Effect { kNone, kChange };  // If a change is lost on the way, the error says so.
 
+  grpc::Status send(const Call& call, Duration limit) const;
   Status ask(const Call& call) const;
   Status work(const Call& call, Duration limit, Effect effect = Effect::kNone) const;
   // `limit` is for each wait that `call` has the watchdog time.
@@ -141,6 +143,7 @@ class AgentClient {
   std::string version_;  // As it has recorded that. See release.h.
   std::shared_ptr<grpc::Channel> channel_;
   std::shared_ptr<Stub> stub_;
+  OrdersSent sent_;
   Security security_;
   std::stop_token stop_;
   Duration most_ = Duration::max();

@@ -7,6 +7,7 @@
 #include "control/client/persons_store.h"
 #include "registry/access.h"
 #include "registry/etcd_store.h"
+#include "registry/generation.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
@@ -70,14 +71,21 @@ Status Client::record(const std::vector<Deed>& deeds) const {
   return ok();
 }
 
+Result<HostEntry> Client::host(const std::string& name) const {
+  Result<HostEntry> entry = registry_->host(name);
+  if (!absl::IsNotFound(entry.status())) return entry;
+  RETURN_IF_ERROR(check_nobody_awaited(*store_, fmt::format("tell whether host {} exists", name)));
+  return registry_->host(name);  // It may only just have spoken.
+}
+
 Result<AgentClient> Client::agent(const std::string& host) const {
-  ASSIGN_OR_RETURN(const HostEntry entry, registry_->host(host));
+  ASSIGN_OR_RETURN(const HostEntry entry, this->host(host));
   return agent(host, entry.record.api_address(), entry.record.version());
 }
 
 AgentClient Client::agent(const std::string& host, const std::string& address,
                           const std::string& version) const {
-  return {host, address, channels_->to(security_, host, address), version, security_};
+  return {host, address, channels_->to(security_, host, address), version, security_, sent_};
 }
 
 }  // namespace caravan

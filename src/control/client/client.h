@@ -35,6 +35,9 @@ class Client {
   // Whether it may have changed the fleet, through the registry or an agent.
   bool has_sent_orders() const { return *sent_; }
 
+  // NOT_FOUND only if no host is awaited, since the registry may have forgotten this one.
+  Result<HostEntry> host(const std::string& name) const;
+
   // A connection costs milliseconds of processor time. For as long as one of these is kept, others
   // for the same agent share its connection.
   Result<AgentClient> agent(const std::string& host) const;

@@ -41,7 +41,7 @@ Result<Templates> copy_template(const Client& client, const std::string& name,
                                 const std::vector<std::string>& hosts,
                                 uint64_t bandwidth_bits_per_s) {
   ASSIGN_OR_RETURN(const records::Template record, client.registry().find_template(name));
-  for (const std::string& host : hosts) RETURN_IF_ERROR(client.registry().host(host).status());
+  for (const std::string& host : hosts) RETURN_IF_ERROR(client.host(host).status());
   api::FetchTemplateRequest request;
   request.set_name(name);
   request.set_bandwidth_bits_per_s(bandwidth_bits_per_s);

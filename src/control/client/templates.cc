@@ -237,7 +237,7 @@ Result<LastCopies> last_copies_on(const Client& client, const std::string& host)
 }
 
 Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
-  if (!order.host.empty()) RETURN_IF_ERROR(client.registry().host(order.host).status());
+  if (!order.host.empty()) RETURN_IF_ERROR(client.host(order.host).status());
   ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
   std::erase_if(hosts, [&](const api::Host& host) {
     return !matches(host, order.selector) || (!order.host.empty() && host.name() != order.host);

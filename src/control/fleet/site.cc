@@ -13,7 +13,7 @@ Result<Fleet> read_fleet(const Client& client) {
 }
 
 Result<Fleet> read_neighbourhood(const Client& client, const std::string& host) {
-  ASSIGN_OR_RETURN(const HostEntry entry, client.registry().host(host));
+  ASSIGN_OR_RETURN(const HostEntry entry, client.host(host));
   const api::Host self = as_published(entry);
   ASSIGN_OR_RETURN(Fleet fleet, read_fleet(client));
   const Neighbourhoods sites(fleet | std::views::values);

@@ -13,6 +13,8 @@
 #include "member/health.h"
 #include "member/member.h"
 #include "member/salvage.h"
+#include "registry/keys.h"
+#include "registry/strays.h"
 
 namespace caravan {
 namespace {
@@ -55,7 +57,20 @@ Result<Report> serve(const Settings& settings, const MemberFlags& flags) {
 
 Result<std::vector<View>> survey(const Program& program, const Client& client) {
   ASSIGN_OR_RETURN(const Settings settings, program.settings());
-  return member::survey(absl::StrSplit(settings.etcd_urls, ','), client.security());
+  const std::vector<std::string> urls = absl::StrSplit(settings.etcd_urls, ',');
+  const std::vector<View> views = member::survey(urls, client.security());
+  const auto one = std::ranges::find(views, View::WORKING, &View::state);
+  if (one == views.end()) return views;
+  for (const View& other : views) {
+    if (other.state() != View::WORKING || other.cluster_id() == one->cluster_id()) continue;
+    return error(Code::kFailedPrecondition,
+                 "{} and {} are of different clusters; correct --etcd, or their --members",
+                 one->url(), other.url());
+  }
+  // Any other call shows whether it is a stray beside members that are silent.
+  if (!Expectation{urls.size()}.is_met_by(one->listed()) && !one->awaits_upgrade())
+    RETURN_IF_ERROR(client.store().glance({KeyRange::only(keys::unused())}).status());
+  return views;
 }
 
 // For programs, and for people.

@@ -9,6 +9,7 @@
 
 #include "base/notifier.h"
 #include "base/threads.h"
+#include "registry/strays.h"
 #include "security/dialling.h"
 #include "security/grpc_security.h"
 
@@ -97,7 +98,20 @@ Status MemberClient::defragment() {
 }
 
 std::vector<View> survey(const std::vector<std::string>& urls, const Security& security) {
-  return with_the_rest(describe_all(urls, security), security);
+  const std::vector<View> heard = describe_all(urls, security);
+  std::vector<View> views = heard;
+  for (View& view : views) {
+    const auto is_larger = [&](const View& other) { return other.listed() > view.listed(); };
+    if (view.listed() == 0 || Expectation{urls.size()}.is_met_by(view.listed()) ||
+        view.state() != View::WORKING || std::ranges::none_of(heard, is_larger))
+      continue;
+    View stray;
+    stray.set_url(view.url());
+    stray.set_detail(
+        fmt::format("it is of another cluster, since its --members lists only {}", view.listed()));
+    view = stray;
+  }
+  return with_the_rest(std::move(views), security);
 }
 
 std::vector<View> with_the_rest(std::vector<View> views, const Security& security) {

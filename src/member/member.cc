@@ -80,6 +80,7 @@ class Process {
   RegistryServer* server_ = nullptr;
   bool leads_ = false;  // No majority worked as its etcd started.
   std::atomic<Agreement> agreement_ = Agreement::kUnknown;
+  std::atomic<uint64_t> cluster_id_ = 0;
   Instant compared_at_;
   Duration copys_pause_{};  // It grows, since a member may stay away for days.
 
@@ -94,7 +95,9 @@ Status Process::run() {
       {.ready = [&] { return check_ready(); },
        .unlock_etcd = [&] { return store_->unlock(folder_.run() / Folder::kKeyName); },
        .open = [&] { return open_registry(); },
-       .note_host = [&](const std::string& host) { notes_.note_host(host); }});
+       .note_host = [&](const std::string& host) { notes_.note_host(host); },
+       .members = options_.peers.all().size(),
+       .cluster_id = [&] { return cluster_id_.load(); }});
   server_ = &server;
   server.add(make_service(server, etcd_, [&] { return describe(); }));
   RETURN_IF_ERROR(server.listen(options_.listen));
@@ -299,6 +302,7 @@ Status Process::finish_start() {
     RETURN_IF_ERROR(etcd_.make_room_if_full());
     RETURN_IF_ERROR(etcd_.mark_restored());
   }
+  ASSIGN_OR_RETURN(cluster_id_, etcd_.cluster_id());
   ASSIGN_OR_RETURN(const Place place, etcd_.place());
   // While another member replaces itself, the cluster has a seat too few.
   if (place.seats() >= options_.peers.all().size()) RETURN_IF_ERROR(folder_.note_place(place));
@@ -328,14 +332,12 @@ Status Process::compare() {
 
 Status Process::open_registry() {
   return notes_.open([&]() -> Result<MemberStart> {
-    const Result<uint64_t> cluster = etcd_.cluster_id();
-    if (!cluster.ok()) return error(Code::kUnavailable, "etcd: {}", message_of(cluster.status()));
     // A lone member has nobody to tell it whether a copy of its folder is the latest.
     const uint64_t copy = options_.peers.others.empty() ? folder_.birth() : 0;
     const std::string key = options_.security ? options_.security->credentials()->key : "";
     std::array<unsigned char, SHA256_DIGEST_LENGTH> secret{};
     SHA256(reinterpret_cast<const unsigned char*>(key.data()), key.size(), secret.data());
-    return MemberStart{*cluster ^ copy, {secret.begin(), secret.end()}, fresh_seed()};
+    return MemberStart{cluster_id_ ^ copy, {secret.begin(), secret.end()}, fresh_seed()};
   });
 }
 

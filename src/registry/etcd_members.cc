@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/socket.h"
+#include "registry/strays.h"
 #include "security/dialling.h"
 #include "security/grpc_security.h"
 
@@ -77,8 +78,9 @@ class Race {
     grpc::Status status;
   };
 
-  Race(const std::string& method, const Message& request, const Message& response)
-      : method_(method), request_(request), prototype_(response) {}
+  Race(const std::string& method, const Message& request, const Message& response,
+       const Expectation& expected)
+      : method_(method), request_(request), prototype_(response), expected_(expected) {}
 
   ~Race() {
     for (Attempt& attempt : attempts_) attempt.context.TryCancel();
@@ -91,6 +93,7 @@ class Race {
     Attempt& attempt = attempts_.emplace_back();
     attempt.member = member;
     attempt.channel = channel;
+    expected_.attach_to(attempt.context);
     attempt.response.reset(prototype_.New());
     const auto call = grpc::TemplatedGenericStub<Message, Message>(channel).PrepareUnaryCall(
         &attempt.context, method_, request_, &queue_);
@@ -110,6 +113,7 @@ class Race {
   const std::string& method_;
   const Message& request_;
   const Message& prototype_;
+  const Expectation& expected_;
   grpc::CompletionQueue queue_;
   std::deque<Attempt> attempts_;
 };
@@ -198,7 +202,10 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
   const size_t first = preferred_;
   const Channels to_members = channels();
   const size_t count = to_members.size();
-  Race race(method, request, response);
+  Expectation expected{count, chosen_};
+  std::vector<std::optional<Card>> cards(count);  // From `first` on.
+  Instant silence_counts_at = kNever;
+  Race race(method, request, response, expected);
   grpc::Status trouble(grpc::DEADLINE_EXCEEDED, "no reply");
   Backoff silences(2 * kSilence, kPatience);
   // A whole fleet may be sending heartbeats.
@@ -215,6 +222,9 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     if (Clock::now() >= next_start) {
       const size_t member = (first + started++) % count;
       race.start(member, to_members[member]);
+      // Whoever has had a cluster is slow to leave it for another.
+      if (started == count)
+        silence_counts_at = Clock::now() + (ever_answered_ ? 3 * kSilence : kSilence);
       Duration silence = urgent && started < count ? kUrgentSilence : kSilence;
       // Each member that hears a heartbeat takes the host over, after a handshake.
       if (redial && started == 1) silence = first_silence;
@@ -227,10 +237,24 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
       if (connected && may_redial()) race.start(member, dial(targets_[member]));
       next_redial = Clock::now() + kRedial;
     }
+    if (const auto url = choose_cluster(cards, Clock::now() >= silence_counts_at)) {
+      const size_t member = (first + *url) % count;
+      const uint64_t cluster = cards[*url].value_or(Card()).cluster;
+      if (std::exchange(expected.chosen, cluster) != cluster) {
+        chosen_ = cluster;
+        race.start(member, to_members[member]);
+      }
+    }
     const Race::Attempt* const ended =
         race.next_to_end(std::min({next_start, next_redial, patience.next_look()}));
     if (ended == nullptr) continue;
+    const Card card = Card::of(ended->context);
+    if (card.kind == Card::kLarge) chosen_ = expected.chosen = 0;
+    if (auto& known = cards[(ended->member + count - first) % count];
+        !known || card.kind != Card::kNone)
+      known = card;
     if (is_answer(ended->status)) {
+      ever_answered_ = true;
       preferred_ = ended->member;
       unanswered_ = false;
       if (redial)
@@ -251,12 +275,22 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
         security_->holder().is_person()) {
       return {Code::kPermissionDenied, ended->status.error_message()};
     }
-    if (is_refusal(ended->status) || !is_refusal(trouble)) trouble = ended->status;
+    if (is_refusal(ended->status) || (!is_refusal(trouble) && card.cluster == 0))
+      trouble = ended->status;
     if (is_refusal(ended->status)) next_redial = kNever;
     next_start = Clock::now() + (started % count == 0 ? pauses.next() : 0s);
   }
   if (redial) last_answer_took_ = 0s;
   unanswered_ = trouble.error_code() == grpc::DEADLINE_EXCEEDED;
+  for (size_t url = 0; url < count; ++url) {
+    const uint64_t cluster = cards[url].value_or(Card()).cluster;
+    if (cluster == 0 || cluster == expected.chosen) continue;
+    return error(
+        Code::kUnavailable,
+        "{}; the member at {} may not be the fleet's, since its --members lists too few for "
+        "these URLs: correct that, or --etcd",
+        message_of(explain(trouble)), targets_[(first + url) % count].address.to_string());
+  }
   return explain(trouble);
 }
 

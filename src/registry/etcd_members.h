@@ -67,6 +67,8 @@ class EtcdMembers {
   Instant next_lookup_ GUARDED_BY(mutex_);
   std::atomic<bool> unanswered_ = false;
   std::atomic<size_t> preferred_ = 0;
+  std::atomic<uint64_t> chosen_ = 0;  // See strays.h.
+  std::atomic<bool> ever_answered_ = false;
   // Of the last call with `redial`, if its first try was answered.
   std::atomic<Duration> last_answer_took_{0s};
 };

@@ -18,12 +18,13 @@ class HostsService final : public calls::Hosts::Service {
   explicit HostsService(RegistryServer& server) : server_(server) {}
   ~HostsService() override { ending_.close(); }
 
-  grpc::Status Call(grpc::ServerContext*, const calls::Request* request,
+  grpc::Status Call(grpc::ServerContext* context, const calls::Request* request,
                     calls::Answer* answer) override {
     return to_grpc([&]() -> Status {
       ASSIGN_OR_RETURN(const Caller caller, server_.admit_without_etcd());
       if (caller && caller->role != Principal::Role::kHost)
         return error(Code::kPermissionDenied, "{} is not a host", describe(*caller));
+      RETURN_IF_ERROR(server_.check_meant(*context));
       const std::string& host = caller ? caller->name : request->host();
       const auto afresh = [&](const std::string& keeper) -> Result<calls::Answer> {
         RETURN_IF_ERROR(server_.admit().status());

@@ -68,6 +68,7 @@ class KeysService final : public store::Keys::Service {
   grpc::Status Transact(Context* context, const store::Transaction* request,
                         store::Reply* reply) override {
     return to_grpc([&]() -> Status {
+      RETURN_IF_ERROR(server_.check_meant(*context));
       ASSIGN_OR_RETURN(const Caller caller, server_.admit_after_roll_call());
       // Another member has answered, or the caller has given up.
       if (context->IsCancelled()) return absl::CancelledError();
@@ -85,8 +86,9 @@ class KeysService final : public store::Keys::Service {
     }());
   }
 
-  grpc::Status GrantLease(Context*, const store::Lease* request, store::Lease* reply) override {
-    return for_operator([&]() -> Status {
+  grpc::Status GrantLease(Context* context, const store::Lease* request,
+                          store::Lease* reply) override {
+    return for_operator(*context, [&]() -> Status {
       const std::chrono::seconds ttl(request->ttl_s());
       ASSIGN_OR_RETURN(const LeaseId lease, store_.grant_lease(ttl));
       reply->set_id(raw(lease));
@@ -94,16 +96,17 @@ class KeysService final : public store::Keys::Service {
     });
   }
 
-  grpc::Status RenewLease(Context*, const store::Lease* request, store::Lease* reply) override {
-    return for_operator([&]() -> Status {
+  grpc::Status RenewLease(Context* context, const store::Lease* request,
+                          store::Lease* reply) override {
+    return for_operator(*context, [&]() -> Status {
       ASSIGN_OR_RETURN(const bool lasts, store_.renew_lease(LeaseId{request->id()}));
       reply->set_ended(!lasts);
       return ok();
     });
   }
 
-  grpc::Status RevokeLease(Context*, const store::Lease* request, store::Lease*) override {
-    return for_operator([&] { return store_.revoke_lease(LeaseId{request->id()}); });
+  grpc::Status RevokeLease(Context* context, const store::Lease* request, store::Lease*) override {
+    return for_operator(*context, [&] { return store_.revoke_lease(LeaseId{request->id()}); });
   }
 
   grpc::Status Upgrade(Context*, const store::UpgradeRequest*,
@@ -112,8 +115,9 @@ class KeysService final : public store::Keys::Service {
   }
 
  private:
-  grpc::Status for_operator(const std::function<Status()>& act) {
+  grpc::Status for_operator(Context& context, const std::function<Status()>& act) {
     return to_grpc([&]() -> Status {
+      RETURN_IF_ERROR(server_.check_meant(context));
       ASSIGN_OR_RETURN(const Caller caller, server_.admit());
       RETURN_IF_ERROR(check_operator(caller));
       return act();

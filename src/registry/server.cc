@@ -3,8 +3,11 @@
 #include <condition_variable>
 
 #include "base/threads.h"
+#include "registry/access.h"
 #include "registry/hosts_service.h"
+#include "registry/keys.h"
 #include "registry/keys_service.h"
+#include "registry/strays.h"
 
 namespace caravan {
 namespace {
@@ -58,6 +61,23 @@ Status RegistryServer::open() {
   RETURN_IF_ERROR(hooks_.ready());
   RETURN_IF_ERROR(lookout_.look());
   return hooks_.open();
+}
+
+Status RegistryServer::check_meant(grpc::ServerContext& call) {
+  const Expectation expected = Expectation::of(call);
+  if (expected.urls == 0 || hooks_.members == 0) return ok();
+  if (expected.is_met_by(hooks_.members)) {
+    Card{Card::kLarge}.attach_to(call);
+    return ok();
+  }
+  if (expected.chosen != 0 && expected.chosen == hooks_.cluster_id()) return ok();
+  RETURN_IF_ERROR(admit().status());
+  ASSIGN_OR_RETURN(const Store::Reply past,
+                   store_->transact({.reads = {{KeyRange::under(keys::hosts()), 1},
+                                               {KeyRange::only(keys::restored())}}}));
+  const bool blank = names_under(past, keys::hosts()).empty() && !past.has(keys::restored());
+  Card{blank ? Card::kBlank : Card::kUsed, hooks_.cluster_id()}.attach_to(call);
+  return error(Code::kUnavailable, "its caller has not chosen this cluster");
 }
 
 Result<Caller> RegistryServer::admit_after_roll_call() {

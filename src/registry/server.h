@@ -35,6 +35,8 @@ struct MemberHooks {
   // Before each call that is admitted, once the data is known to be of this release.
   std::function<Status()> open = ok;
   std::function<void(const std::string& host)> note_host = [](auto&) {};  // It has registered.
+  size_t members = 0;  // In its --members. With 0, it serves whoever calls.
+  std::function<uint64_t()> cluster_id = [] { return 0; };  // Once it is ready.
 };
 
 // Thread-safe once it listens. etcd_members.cc says which failures of a method send its caller on
@@ -51,6 +53,10 @@ class RegistryServer {
   // Each call does this first. It marks empty data as this release's.
   Status open();
   Endpoint address() const { return api_->address(); }
+
+  // Once, before a call that a caller may send to any of its URLs. It fails if this member may be
+  // a stray for that caller; see strays.h.
+  Status check_meant(grpc::ServerContext& call);
 
   // Who makes the call that this thread serves: an operator, a viewer, a host or a member. It
   // fails if that certificate had been revoked when the call began, if etcd cannot say whether it

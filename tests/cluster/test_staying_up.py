@@ -23,6 +23,7 @@ def test_only_sigterm_and_sigint_ask_a_service_to_end(cluster):
     a = cluster.add_host("a")
     for number in (signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXFSZ, signal.SIGPIPE):
         os.kill(a.pid, number)
+        os.kill(cluster.etcd.pid, number)
     assert a.show()["pid"] == a.pid and cluster.etcd.running()
 
 

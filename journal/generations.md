@@ -21,6 +21,9 @@ The snapshot does not know a host that joined after it, and an empty registry kn
 | **A member notes who registered through it** | Yes, since a neighbour hears of a new host only at its next Sync, or within 30 s in a large fleet. |
 
 One gap is left. If the members have lost their disks, and more than 8 hosts in a row by name are away and not in the snapshot, only the first 8 are awaited.
+Nor is a silent host awaited that joined less than one Sync before all members lost their disks, or 30 s in a large fleet. Then its name is on no disk that can be reached, so nothing can tell this fleet from one without it.
+A VM that moves there makes its source remember the host, so only VMs that were made on it in that time are concerned. To hold those back until a neighbour remembers the host was rejected on paper:
+the first host of a fleet has none, a neighbour that is down would keep a new host from making VMs, and one that is silent too closes nothing.
 
 ## Finding a loss that nobody announced
 

@@ -230,6 +230,12 @@ std::string format_remains(const std::string& source, const Remains& remains) {
       remains.unknown_vms);
   add(source + " still has", remains.vms);
   add("The last copies of these templates are not safe on its disk", remains.templates);
+  if (!remains.templates.empty()) {
+    text +=
+        "See `caravan template list`. If its disk was wiped, give them up with `caravan template "
+        "delete NAME --host " +
+        source + " --force`.\n";
+  }
   add("These migrations may yet bring it VMs", remains.migrations);
   return text + source +
          (remains.empty ? " is empty, and may be switched off.\n"

@@ -3,6 +3,7 @@
 #include "base/notifier.h"
 #include "base/threads.h"
 #include "proto/calls.grpc.pb.h"
+#include "registry/clones.h"
 #include "registry/etcd_members.h"
 #include "registry/host_calls.h"
 #include "registry/presence.h"
@@ -32,13 +33,19 @@ class HostsService final : public calls::Hosts::Service {
         if (caller && server_.security()->offer_revocations(request->rejoin().revocations()))
           RETURN_IF_ERROR(server_.admit().status());
         RETURN_IF_ERROR(server_.roll_call().hear(host, *request));
+        if (request->has_register_host() && request->register_host().name() == host)
+          RETURN_IF_ERROR(
+              check_not_a_clone(*server_.store(), request->register_host(), context->peer()));
         if (ApiServer::is_abandoned()) return absl::CancelledError();
         return HostCalls(server_.store(), keeper).answer(host, *request);
       };
       // A revocation ends every answer from memory, so those need no look for one.
       ASSIGN_OR_RETURN(*answer,
                        request->has_sync() ? presence_.hear(host, *request, afresh) : afresh(""));
-      if (request->has_register_host() && answer->number() != 0) server_.hooks().note_host(host);
+      if (request->has_register_host() && answer->number() != 0) {
+        server_.hooks().note_host(host);
+        note_origin(*server_.store(), request->register_host(), context->peer()).IgnoreError();
+      }
       return ok();
     }());
   }

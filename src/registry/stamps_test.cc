@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "registry/calls_testing.h"
 #include "registry/keys.h"
+#include "registry/roll_call.h"
 
 namespace caravan {
 namespace {
@@ -251,12 +252,10 @@ TEST_F(Stamps, AnAgentThatStartedOnAnEmptyRegistryOutlivesARestore) {
 // Defects of journal/open.md. Each test fails only at the check that shows its defect.
 using KnownDefect = Stamps;
 
-TEST_F(KnownDefect, MembersWithOldDisksAwaitAHostThatMissedTheRollCall) {
-  const Snapshot saved = save();
-  must(a_.add_vms(group_on({"a"}, 1)));
-  call(a_);
-  roll_back(saved);
-  const bool awaits = !recovery().awaited.empty();
+TEST_F(KnownDefect, MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall) {
+  restore({});
+  RollCall(*store_).begin();
+  const bool awaits = !recovery().awaited.empty() || !check_confirmed(*store_, "tell").ok();
   call(a_);
   ASSERT_THAT(recovery().awaited, ElementsAre("a", "b", "c"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(awaits), "awaits");

@@ -43,6 +43,16 @@ def test_it_is_guarded_and_comes_back_by_itself(cluster, host, image, trouble):
     assert_gives_image(cluster, image)
 
 
+def test_a_wiped_hosts_drain_says_how_to_give_up_what_may_be_a_last_copy(cluster, host):
+    power_off(host)
+    file_of(host).unlink()
+    host.start()
+    said = cluster.cli.run("drain", "a", expect=FAILED).stdout.decode()
+    assert "`caravan template delete NAME --host a --force`" in said
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    assert cluster.cli("drain", "a")["source_empty"]
+
+
 @pytest.mark.parametrize("last", [False, True])
 def test_pruning_drops_the_record_of_a_wiped_file(cluster, host, last):
     cluster.add_host("b")

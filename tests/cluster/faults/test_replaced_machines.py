@@ -10,7 +10,6 @@ import pytest
 import redis
 from harness import Cluster, Daemon, GuestClient, wait_until
 from harness.intruder import etcdctl, put
-from test_known_defects import known_defect, promise
 
 from .network import HUB, Network, why_unavailable
 from .rig import MEMBERS, EtcdTrio
@@ -171,7 +170,6 @@ def test_a_successor_whose_agent_is_down_during_a_restore_keeps_the_name(fleet):
     assert cluster.vms()["fresh"]["state"] == "running"
 
 
-@known_defect("it looks just like the host after a power cut")
 def test_a_clone_with_the_same_address_leaves_the_name_to_a_stopped_agent(fleet):
     cluster, first, clone = fleet
     assert first.joins()
@@ -182,6 +180,6 @@ def test_a_clone_with_the_same_address_leaves_the_name_to_a_stopped_agent(fleet)
     own = ["link add own up type veth peer name far", f"address add {ip}/32 dev own"]
     clone.network.nodes["m2"].run("ip -batch -", own)
     clone.command[clone.command.index("--listen") + 1] = f"{ip}:7400"
-    joined = clone.joins()
+    assert not clone.joins()
+    assert "may be a clone" in clone.log()
     assert serves(vm)
-    promise(not joined, "the clone has the name, and the VM is called lost while it serves")

@@ -4,9 +4,9 @@
 
 **The cause.** The agent took silence for a refusal, and put the copy back in quarantine.
 
-**The fix.** The copy stays reserved for the revival until the registry says whether that is on record, and runs if it is. The error says so.
+**The fix.** The copy stays reserved for the revival until the registry says whether that is on record, and runs if it is. The error says so. Meanwhile the VM is `unknown`, and no other copy is revived without `--force`.
 
-**The tests.** `Revival.WhoseReplyIsLostIsFinishedOnceEtcdAnswers` and the next.
+**The tests.** `Revival.WhoseReplyIsLostIsFinishedOnceEtcdAnswers` and the next, and `test_a_vm_is_unknown_until_its_host_has_heard_that_it_is_revived` and the next.
 
 **What it cost.** Until its host reaches the registry, that copy can be neither discarded nor revived again.
 

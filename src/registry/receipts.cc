@@ -39,9 +39,11 @@ class ReceiptStore final : public Store {
   Result<Reply> transact(const Transaction& transaction) override {
     if (!has_order(transaction)) return store_->transact(transaction);
     RETURN_IF_ERROR(check_conditional(transaction));
-    ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kReceiptsLife));
+    ASSIGN_OR_RETURN(const LeaseId lease,
+                     transaction.repeatable ? LeaseId::kNone : store_->grant_lease(kReceiptsLife));
     if (sent_) *sent_ = true;
-    Result<Reply> reply = send(transaction, lease);
+    Result<Reply> reply =
+        transaction.repeatable ? store_->transact(transaction) : send(transaction, lease);
     if (reply.ok()) return reply;
     return with_doubt(reply.status());
   }

@@ -107,6 +107,8 @@ struct Transaction {
   bool ordered = false;
   // It is small, and guests may be waiting for it, so it is worth asking several members.
   bool urgent = false;
+  // Its caller allows for a second run, so it needs no receipt, which a full etcd would refuse.
+  bool repeatable = false;
 };
 
 // Thread-safe. After UNAVAILABLE a transaction may have happened, or may yet. A store may also try

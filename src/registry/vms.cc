@@ -105,6 +105,7 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
   removal.conditions.push_back(
       Condition::not_written_since(KeyRange::under(keys::moving()), ownership.revision()));
   removal.add_parts(std::move(parts));
+  removal.repeatable = true;
   return removal;
 }
 

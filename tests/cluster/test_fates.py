@@ -6,7 +6,7 @@ import signal
 import test_second_copies
 from harness import FAILED, apply_herd, wait_until
 from harness.gate import Gate, host_call
-from test_amnesia import create
+from test_amnesia import create, drain_until_leave, restore, start_agents
 from test_awaited_hosts import assert_waits, forget_moves
 from test_forged_endings import value_of
 from test_second_copies import drain_until, give_up_on_b, wait_for_quarantine
@@ -90,6 +90,22 @@ def test_a_vm_is_unknown_until_its_host_has_heard_that_it_is_revived(cluster):
         assert "may have been revived" in said and cluster.placement() == {("a", "unknown")}
         gate.open()
         wait_until(lambda: cluster.placement() == {("a", "running")}, "the revival")
+
+
+def test_and_meanwhile_its_twin_is_not_revived(cluster, hosts, vm):
+    a, _ = hosts
+    drain_until_leave(cluster)
+    restore(cluster)
+    with Gate(cluster) as gate:
+        a.command += ["--etcd", gate.url]
+        start_agents(cluster)
+        for host in hosts:
+            wait_for_quarantine(host, vm)
+        cluster.await_recovery()
+        gate.close_after(host_call("revive_vm"))
+        cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
+        said = cluster.cli.error("vm", "revive", vm, "--host", "b", expect=FAILED)
+        assert "on a has been revived" in said
 
 
 def test_a_host_that_the_registry_has_forgotten_is_not_said_not_to_exist(cluster):

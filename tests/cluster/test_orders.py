@@ -7,9 +7,10 @@ import contextlib
 
 import grpc
 import pytest
-from harness import FAILED, wait_until
+from harness import FAILED, Cluster, wait_until
 from harness.gate import Gate
 from harness.intruder import api_channel, encoded, put
+from harness.quota import fill, nearly_fill, small_etcd
 from test_amnesia import create
 
 ORDER = b"/caravan-receipts/"
@@ -67,6 +68,16 @@ def test_silence_before_it_leaves_none(cluster, gate):
     gate.close_at(b"/caravan/labels/")
     said = cluster.cli.error("vm", "label", "x", "role=db", "--etcd", gate.url, expect=FAILED)
     assert "did not answer" in said and "may have" not in said
+
+
+def test_vms_can_be_deleted_though_etcd_has_no_room_for_a_receipt(tmp_path):
+    with Cluster(tmp_path / "cluster", small_etcd) as cluster:
+        for host in cluster.add_hosts("a", "b"):
+            create(cluster, f"on-{host.name}", host.name)
+        nearly_fill(cluster)
+        fill(cluster)
+        cluster.cli("vm", "delete", "on-a", "on-b")
+        assert not cluster.vms()
 
 
 def arrives_late(cluster, method, kind, text):

@@ -86,7 +86,7 @@ Status erase_labels(Store& store, std::span<const records::Vm> vms) {
       parts.push_back({{Condition::not_written_since(KeyRange::only(key), snapshot.revision)},
                        {Write::erase(key)}});
     }
-    Transaction erasure;
+    Transaction erasure{.repeatable = true};
     erasure.add_parts(std::move(parts));
     if (!erasure.parts.empty()) RETURN_IF_ERROR(store.transact(erasure).status());
   }

@@ -62,6 +62,13 @@ Status check_history_known(const Client& client, const records::Vm& copy, const 
       copy.name());
 }
 
+// The revival is on record, and the host has yet to hear so.
+bool is_being_revived(const records::Vm& record, const std::string& host,
+                      const api::VmList::Copy& copy) {
+  return record.host() == host && record.uid() == copy.uid() && copy.alive() &&
+         record.epoch() >= copy.epoch() + kRevivalLeap;
+}
+
 }  // namespace
 
 // The record is read first. Whatever makes the VM run on a host after that host has answered must
@@ -108,6 +115,12 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
           other, name);
     }
     RETURN_IF_ERROR(check_revivable_beside(*found, chosen, force));
+    if (!force && record && is_being_revived(*record, other, found->copy())) {
+      return error(Code::kFailedPrecondition,
+                   "the copy of {0} on {1} has been revived; if it does not run soon, repeat "
+                   "`caravan vm revive {0} --host {1}`",
+                   name, other);
+    }
     went_nowhere |= are_twins(found->copy(), chosen.copy());
     if (found->copy().uid() == copy.uid())
       request.set_known_epoch(std::max(request.known_epoch(), found->copy().epoch()));

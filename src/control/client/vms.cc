@@ -281,7 +281,7 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
   Registry& registry = client.registry();
   const std::string& host = filter.host;
-  if (!host.empty()) RETURN_IF_ERROR(registry.host(host).status());
+  if (!host.empty()) RETURN_IF_ERROR(client.host(host).status());
   ASSIGN_OR_RETURN(auto records, host.empty() ? registry.vms() : registry.vms_on(host));
   if (!filter.selector.empty()) {
     ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));

@@ -127,7 +127,7 @@ const hostCard = (host, state) =>
     { href: hostHref(host.name) },
     h("div.card-top", h("b", host.name), pill(state)),
     bar(memoryUses(host), host.memory_cap_bytes),
-    h("p.quiet", state === "unreachable" ? "Its agent does not answer." : usage(host)),
+    h("p.quiet", state === "unreachable" ? "Its agent is silent, or lacks etcd." : usage(host)),
     ailment(host) !== "" && h("p.notice.bad", ailment(host)),
     h("p.quiet", labelsOf(host).join(" ")),
   );

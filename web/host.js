@@ -10,13 +10,14 @@ export const load = (get, name) => get(`hosts/${name}`);
 export function draw({ host, vms, census }) {
   const cordon = host.cordoned_by && `cordoned by ${host.cordoned_by}`;
   const top = heading(host.name, host.state, [host.address, ...labelsOf(host), cordon].join("  "));
-  if (host.state === "unreachable") return [top, h("p.notice.bad", "Its agent does not answer.")];
+  if (!host.pid) return [top, h("p.notice.bad", "Its agent does not answer.")];
 
   const warn = (amount, text) => amount > 0 && h("p.notice.bad", text);
   const waiting = host.vms_waiting_for_memory;
   const quarantined = host.vms_set_aside;
   return [
     top,
+    warn(host.state === "unreachable", "Its agent answers, but does not reach etcd."),
     warn(quarantined.length, `This host has copies in quarantine: ${quarantined.join(", ")}.`),
     warn(host.vms_lost, `${count(host.vms_lost, "VM")} lost.`),
     warn(waiting, `The host is full: ${count(waiting, "VM")} cannot write.`),

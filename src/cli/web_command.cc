@@ -34,7 +34,7 @@ class FleetOutlook final : public Outlook {
   Result<HostDetail> host(const std::string& name) override {
     HostDetail detail;
     ASSIGN_OR_RETURN(detail.host, show_host(client_, name));
-    if (detail.host.state() == api::Host::UNREACHABLE) return detail;
+    if (detail.host.pid() == 0) return detail;
     ASSIGN_OR_RETURN(const AgentClient agent, client_.agent(name));
     ASSIGN_OR_RETURN(detail.vms, agent.list_vms());
     ASSIGN_OR_RETURN(detail.census, agent.get_census());

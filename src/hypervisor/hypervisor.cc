@@ -169,7 +169,10 @@ void Hypervisor::tick() {
   const auto is_lost = [](const Vm& vm) {
     return !vm.whole() && (vm.idle() || vm.activity == Activity::kQuarantined);
   };
-  for (const auto& vm : select(is_lost)) destroy(*vm);
+  for (const auto& vm : select(is_lost)) {
+    if (vm->idle()) deaths_.push_back(vm->metadata().id);
+    destroy(*vm);
+  }
   serve_starved();
   for (const auto& vm : select(&Vm::outlives_process)) relaunch_if_due(vm);
 }

@@ -80,6 +80,8 @@ class Hypervisor {
   void tick();
   // Does a slice of housekeeping, and returns whether more can be done right now.
   bool tidy_some();
+  // The residents that have been ended since the last call, because their processes had died.
+  std::vector<VmId> take_deaths() { return std::exchange(deaths_, {}); }
 
   // Inbound migrations. Those with idle frames give way first, and otherwise the newest.
   void add_reclaimable(Reclaimable& migration) { reclaimables_.push_front(&migration); }
@@ -104,6 +106,7 @@ class Hypervisor {
   Backend& backend_;
   std::map<std::string, std::shared_ptr<Vm>, std::less<>> vms_;
   std::vector<std::shared_ptr<Vm>> gone_;
+  std::vector<VmId> deaths_;
   std::list<Reclaimable*> reclaimables_;
   TemplateMerger merger_{*store_, environment_};
 };

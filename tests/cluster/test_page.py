@@ -9,6 +9,7 @@ import pytest
 from harness import BAD_INPUT, REFUSED, SCENARIOS, apply_herd, fetch, free_address, metrics
 from harness import wait_until
 from harness.certificates import age
+from harness.gate import Gate
 from harness.helm import Helm
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -146,6 +147,18 @@ def test_a_host_that_has_lost_a_vm_is_not_shown_as_merely_ready(cluster, web, br
     browser.open(web.address)
     assert browser.wait_for(".host .notice.bad", "lost") == ["1 VM lost"]
     browser.wait_for(".stats", "1 with VMs in trouble")
+
+
+def test_a_host_that_only_lacks_etcd_is_shown_with_its_troubles(cluster, web, browser):
+    with Gate(cluster) as gate:
+        cluster.add_host("a", flags=("--etcd", gate.url))
+        apply_herd(cluster, count=2)
+        pid = cluster.vms()["web-0"]["pid"]
+    wait_until(lambda: cluster.hosts["a"].show()["state"] == "unreachable", "a to be missed")
+    os.kill(pid, signal.SIGKILL)
+    browser.open(web.address, "hosts/a")
+    browser.wait_for(".notice.bad", "does not reach etcd")
+    browser.wait_for(".notice.bad", "1 VM lost")
 
 
 def test_hosts_are_grouped_by_site(cluster, web, browser):

@@ -125,6 +125,11 @@ void Reconciler::flush() {
 
 void Reconciler::fill(calls::Sync& request) {
   const Locked locked(host_.lock);
+  for (const VmId id : host_.hypervisor.take_deaths()) {  // The registry may not answer.
+    if (lost_.contains(raw(id))) continue;
+    ++host_.vms_lost;
+    stale_ = true;
+  }
   calls::Inventory inventory = take_inventory(host_);
   std::string taken = inventory.SerializeAsString();
   if (!stale_ && taken == taken_ && !last_.wants_inventory())

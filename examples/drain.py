@@ -63,8 +63,7 @@ def drain(channel, destination):
 
     # Only the host can say that it is empty. It reads its templates' files for that.
     # It stays empty only while it is cordoned, so it is asked to check that too.
-    cordon = [("caravan-check-cordon", "yes")]
-    answer = agent.CheckEmpty(messages.Empty(), timeout=3600, metadata=cordon)
+    answer = agent.CheckEmpty(messages.EmptinessCheck(needs_cordon=True), timeout=3600)
     print("it may be switched off" if answer.empty else f"it must not be switched off:\n{answer}")
     return answer.empty
 

@@ -11,3 +11,5 @@
 **Cost.** An operator must uncordon such a host, where the next roll used to.
 
 **Test.** `test_a_cancel_does_not_make_a_roll_forget_a_hook_that_may_still_run`.
+
+An independent check of this fix found three holes, which are mended. A roll without a hook erased the hold. A later roll counted on the abandoned host's templates. The host remembered the hook after an uncordon, and told of it at the next restore.

@@ -6,7 +6,7 @@ An independent check of the fixes for issue 48 found it.
 
 **Cause.** `CheckEmpty` leaves the cordon to its caller, and the example cannot ask the registry.
 
-**Fix.** The example asks the agent to check it, by the metadata `caravan-check-cordon`. A cordon that is only a roll's still passes, since the registry does not tell an agent whose it is.
+**Fix.** The example asks the agent to check it, by the field `needs_cordon`. At first a cordon that was only a roll's passed, and the roll then filled the host. So the registry now tells an agent whose its cordon is.
 
 **Cost.** The example fails while the registry is away.
 

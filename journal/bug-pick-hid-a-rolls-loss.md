@@ -11,3 +11,5 @@
 **Cost.** A roll's record is some 70 bytes longer for each template of each host.
 
 **Test.** `test_and_so_does_one_that_wipes_bytes_which_a_pick_has_untagged_meanwhile`.
+
+The first fix kept the digest of the earliest attempt, and so failed a host whose template was replaced before a retry. Each attempt now notes it anew: `test_but_a_template_that_is_replaced_before_a_retry_is_not_lost`.

@@ -66,7 +66,7 @@ Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
   Registry& registry = client.registry();
   for (const std::string& name : flags.names) {
     RETURN_IF_ERROR(client.host(name).status());
-    if (!kCordoned) RETURN_IF_ERROR(check_not_held(client.store(), name));
+    if (!kCordoned) RETURN_IF_ERROR(check_not_held(client, name));
   }
   Report report;
   Deed deed{kCordoned ? "cordon" : "uncordon", flags.reason};

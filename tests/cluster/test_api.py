@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 from harness import ROOT, wait_until, apply_herd
+from harness.cli import FAILED
 from harness.intruder import API_CALLS, api_channel, encoded
 
 
@@ -41,11 +42,16 @@ def test_a_host_checks_its_cordon_for_a_caller_that_cannot(cluster):
     cluster.add_host("a")
     with api_channel(cluster, "a", "operator") as channel:
         ask = channel.unary_unary("/caravan.api.Agent/CheckEmpty")
-        metadata = [("caravan-check-cordon", "yes")]
+        needs_cordon = bytes([1 << 3, 1])
         with pytest.raises(grpc.RpcError, match="is not cordoned"):
-            ask(b"", timeout=30, metadata=metadata)
+            ask(needs_cordon, timeout=30)
+        cluster.cli("fleet", "roll", "--exec", "false", "--no-restart", expect=FAILED)
+        with pytest.raises(grpc.RpcError, match="a roll will lift"):
+            ask(needs_cordon, timeout=30)
+        cluster.add_host("b")
+        assert "a roll will lift" in run_example(cluster, "b").stderr
         cluster.cli("host", "cordon", "a")
-        assert ask(b"", timeout=30, metadata=metadata) == ask(b"", timeout=30)
+        assert ask(needs_cordon, timeout=30) == ask(b"", timeout=30)
 
 
 def test_the_example_fails_if_the_only_copies_stay_in_quarantine(cluster):
@@ -60,6 +66,32 @@ def test_the_example_fails_if_the_only_copies_stay_in_quarantine(cluster):
         b.start()
     assert cluster.hosts["a"].show()["vms_set_aside"]
     assert example.result().returncode == 1 and "not known to run on b" in example.result().stdout
+
+
+def test_the_example_ends_at_a_cancel_that_leaves_a_quarantine_and_no_pause(cluster):
+    cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    apply_herd(cluster)
+    reached = b.stop_at("confirmed")
+    with ThreadPoolExecutor() as pool:
+        example = pool.submit(run_example, cluster, "b")
+        reached()
+        b.kill()
+        id = cluster.cli("migration", "list")[0]["id"]
+        cluster.wait_for_migration(id, lambda status: status["state"] == "unconfirmed")
+        cluster.cli.run("migration", "cancel", id, expect=None)
+    assert example.result().returncode == 1 and "not known to run on b" in example.result().stdout
+    assert cluster.migration(id)["waits_for"] == "revival"
+    assert cluster.cli.run("migration", "pause", id, expect=None).returncode != 0
+
+
+def test_a_migration_can_be_watched_after_its_source_has_restarted(cluster, herd):
+    id = cluster.cli("drain", "a", "--to", "b")["id"].encode()
+    cluster.hosts["a"].kill_agent()
+    cluster.hosts["a"].start()
+    with api_channel(cluster, "a", "operator") as channel:
+        watch = channel.unary_stream("/caravan.api.Agent/WatchMigration")
+        assert id in list(watch(bytes([1 << 3 | 2, len(id)]) + id, timeout=30))[-1]
 
 
 def test_the_example_ends_if_its_source_falls_silent(cluster):

@@ -39,11 +39,15 @@ def test_a_cancel_does_not_make_a_roll_forget_a_hook_that_may_still_run(cluster,
 
     cluster.cli("fleet", "roll")
     assert fleet.hosts_that_are("cordoned") == {"oslo0"}
+    create = ("template", "create", "t", "--host", "oslo0", "--size", "1MiB")
+    assert "roll" in cluster.cli.error(*create, expect=FAILED)
     again = cluster.cli(*roll, fleet.hook, expect=FAILED)
     assert "may still run" in again["hosts"][0]["reason"] and not fleet.hooked()
 
     cluster.cli("fleet", "cancel")
     cluster.cli("host", "uncordon", "oslo0")
+    cluster.restore(cluster.snapshot())
+    cluster.await_recovery()
     assert cluster.cli(*roll, fleet.hook)["state"] == "done" and fleet.hooked() == ["oslo0"]
     assert fleet.hosts_that_are("ready") == {"oslo0"}
 

@@ -163,10 +163,34 @@ def test_a_roll_mends_a_file_before_its_hook(cluster, host, image):
     assert_gives_image(cluster, image)
 
 
-def test_a_roll_does_not_count_the_copy_of_a_dead_host(cluster, host, other):
+def test_nothing_counts_on_the_copy_of_a_host_in_a_rolls_hand(cluster, host, other):
+    other.command += ["--label", "rolled=yes"]
+    reboot(other)
+    cluster.add_host("c")
+    spoil_file(host)
+
+    def service(held):
+        assert cluster.cli("drain", "a", "--to", "c", expect=FAILED)["unsaved_templates"] == ["web"]
+        host.kill_agent()
+        assert "last copy" in cluster.cli.error("host", "delete", "a", expect=FAILED)
+        reboot(held)
+
+    assert roll(cluster, service, "--selector", "rolled=yes")["state"] == "done"
+    cluster.cli("host", "delete", "a")
+
+
+@pytest.mark.parametrize("fate", ["dead", "abandoned in its hook"])
+def test_a_roll_does_not_count_the_copy_of_a_dead_host(cluster, host, other, fate):
     host.command += ["--label", "rolled=yes"]
     reboot(host)
-    other.kill()
+    if fate == "dead":
+        other.kill()
+    else:
+        other.command += ["--label", "site=lima"]
+        reboot(other)
+        hook = ("--no-restart", "--exec", "sleep 600", "--hook-timeout", "1s")
+        cluster.cli("fleet", "roll", "--selector", "site=lima", *hook, expect=FAILED)
+        cluster.cli("fleet", "cancel")
 
     def reinstall(host):
         power_off(host)

@@ -150,6 +150,7 @@ def test_a_host_that_has_lost_a_vm_is_not_shown_as_merely_ready(cluster, web, br
 
 
 def test_a_host_that_only_lacks_etcd_is_shown_with_its_troubles(cluster, web, browser):
+    cluster.add_host("b")
     with Gate(cluster) as gate:
         cluster.add_host("a", flags=("--etcd", gate.url))
         apply_herd(cluster, count=2)

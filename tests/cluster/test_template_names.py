@@ -272,3 +272,14 @@ def test_and_so_does_one_that_wipes_bytes_which_a_pick_has_untagged_meanwhile(cl
     status = roll(cluster, reinstall, "--selector", "rolled=yes")
     assert status["state"] == "incomplete"
     assert "last copy of template web" in status["hosts"][0]["reason"]
+
+
+def test_but_a_template_that_is_replaced_before_a_retry_is_not_lost(cluster):
+    cluster.add_host("a")
+    give(cluster, "a", 1)
+    fails_once = f"! mkdir {cluster.directory}/once"
+    cluster.cli("fleet", "roll", "--no-restart", "--exec", fails_once, expect=FAILED)
+    take(cluster, "a")
+    give(cluster, "a", 2)
+    cluster.cli("fleet", "retry", "a")
+    assert cluster.cli("fleet", "resume")["state"] == "done"

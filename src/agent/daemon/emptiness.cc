@@ -20,7 +20,8 @@ bool is_at_risk(Host& host, TemplateExchange& exchange, const api::Template& cop
   record.set_digest(copy.digest());
   record.set_pages(copy.pages());
   return std::ranges::none_of(*holders, [&](const HostEntry& holder) {
-    return !is_this(holder) && holder.alive && exchange.vouches(holder.record.name(), record);
+    return !is_this(holder) && holder.alive && !holder.held &&
+           exchange.vouches(holder.record.name(), record);
   });
 }
 
@@ -88,6 +89,16 @@ void await_saved_templates(Host& host, Templates& templates, TemplateExchange& e
         "folder, copy the template to another host, or delete it with --force",
         last->name());
   }
+}
+
+Status check_lasting_cordon(Host& host) {
+  ASSIGN_OR_RETURN(const HostEntry entry, host.registry.host(host.name()));
+  if (!entry.cordoned)
+    return error(Code::kFailedPrecondition, "host {} is not cordoned", host.name());
+  if (!is_only_a_rolls(entry.cordoned_by, entry.cordon_reason)) return ok();
+  return error(Code::kFailedPrecondition,
+               "host {0} has only a cordon that a roll will lift; run `caravan host cordon {0}`",
+               host.name());
 }
 
 }  // namespace caravan

@@ -14,4 +14,7 @@ api::Emptiness check_empty(Host& host, const Migrations& migrations, Templates& 
 // write their files, and says in the log what it waits for. Call it without the lock.
 void await_saved_templates(Host& host, Templates& templates, TemplateExchange& exchange);
 
+// FAILED_PRECONDITION unless the host has a cordon that only an operator can lift.
+Status check_lasting_cordon(Host& host);
+
 }  // namespace caravan

@@ -198,7 +198,7 @@ grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* re
       host_->lock.wait_until([&]() REQUIRES(host_lock) { return !host_->hypervisor.dismantling(); },
                              1s);
     }
-    return describe_host(*host_, *templates_);
+    return state_.add_to(describe_host(*host_, *templates_));
   });
 }
 
@@ -234,17 +234,14 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
   });
 }
 
-grpc::Status Service::CheckEmpty(Context* context, const api::Empty*, api::Emptiness* reply) {
+grpc::Status Service::CheckEmpty(Context* context, const api::EmptinessCheck* request,
+                                 api::Emptiness* reply) {
   return serve(context, reply, [&]() -> Result<api::Emptiness> {
     if (const Status alone = host_->check_alone(); !alone.ok())
       return Status(Code::kFailedPrecondition, alone.message());
     api::Emptiness answer = record_repairs(
         context, [&] { return check_empty(*host_, *migrations_, *templates_, *exchange_); });
-    if (answer.empty() && context->client_metadata().contains("caravan-check-cordon")) {
-      ASSIGN_OR_RETURN(const HostEntry entry, host_->registry.host(host_->name()));
-      if (!entry.cordoned)
-        return error(Code::kFailedPrecondition, "host {} is not cordoned", host_->name());
-    }
+    if (answer.empty() && request->needs_cordon()) RETURN_IF_ERROR(check_lasting_cordon(*host_));
     return answer;
   });
 }
@@ -466,11 +463,15 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
 grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
                                      Writer<api::Migration>* writer) {
   return serve(context, [&]() -> Status {
-    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
-    api::Migration status = outbound->status();
-    while (!is_final(status) && writer->Write(status)) status = outbound->next_status(status);
-    if (!is_final(status)) return ok();
-    writer->Write(status);
+    const auto is_last = [](const auto& status) {
+      return is_final(status) || awaits_operator(status);
+    };
+    const Result<std::shared_ptr<Outbound>> outbound = migrations_->find(request->name());
+    ASSIGN_OR_RETURN(api::Migration status, outbound.ok()
+                                                ? (*outbound)->status()
+                                                : migrations_->recorded_end(request->name()));
+    while (writer->Write(status) && outbound.ok() && !is_last(status))
+      status = (*outbound)->next_status(status);
     return ok();
   });
 }

@@ -48,7 +48,7 @@ class Service final : public api::Agent::Service {
   grpc::Status GetHost(Context*, const api::Empty*, api::Host*) override;
   grpc::Status GetCensus(Context*, const api::Empty*, api::Census*) override;
   grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
-  grpc::Status CheckEmpty(Context*, const api::Empty*, api::Emptiness*) override;
+  grpc::Status CheckEmpty(Context*, const api::EmptinessCheck*, api::Emptiness*) override;
   grpc::Status ExpectRestart(Context*, const api::RestartExpectation*, api::Empty*) override;
   grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
                               api::Template*) override;

@@ -27,6 +27,10 @@ api::Migration describe_new(const Host& host, const api::StartMigrationRequest& 
 // A new agent takes a round up on its own, but the status of the whole tells of it.
 bool is_round(const api::Migration& status) { return !status.round_of().empty(); }
 
+Status not_the_source(const Host& host, const std::string& id) {
+  return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host.name(), id);
+}
+
 }  // namespace
 
 Result<api::Migration> Migrations::start(const api::StartMigrationRequest& request,
@@ -193,7 +197,18 @@ std::vector<std::string> Migrations::attended() const {
 Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const {
   const MutexLock lock(mutex_);
   if (const auto found = outbound_.find(id); found != outbound_.end()) return found->second;
-  return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host_.name(), id);
+  return not_the_source(host_, id);
+}
+
+Result<api::Migration> Migrations::recorded_end(const std::string& id) const {
+  if (const Locked locked(host_.lock); host_.registry_away)
+    return error(Code::kUnavailable,
+                 "only etcd can know of that migration, and it does not answer");
+  const Result<MigrationEntry> entry = host_.registry.migration(id);
+  if (absl::IsUnavailable(entry.status())) return entry.status();
+  if (entry.ok() && !entry->open && entry->record.status().source() == host_.name())
+    return entry->record.status();
+  return not_the_source(host_, id);
 }
 
 // After a restart its rounds are taken up on their own.

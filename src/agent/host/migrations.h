@@ -38,6 +38,8 @@ class Migrations {
                                const std::string& operator_name);
   // One from this host that is under way, or that ended lately. The host's lock may be held.
   Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
+  // The registry's word on one from this host that ended long ago, or under an earlier agent.
+  Result<api::Migration> recorded_end(const std::string& id) const;
   Result<api::Migration> pause(const std::string& id, const std::string& operator_name) const;
   Result<api::Migration> resume(const std::string& id) const;
   Result<api::Migration> set(const api::SetMigrationRequest& request) const;

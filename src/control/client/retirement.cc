@@ -149,9 +149,10 @@ Result<Estate> estate_of(const Client& client, const std::string& name) {
                    client.store().read({KeyRange::only(keys::generation())}));
   ASSIGN_OR_RETURN(const LastCopies last, last_copies_on(client, name));
   estate.losses.templates.assign(last.names.begin(), last.names.end());
-  // The first key is written when a host drops a template, and the second when it is deleted.
+  // The first key is written when a host drops a template, the second when it is deleted, and the
+  // third when a roll takes it in hand.
   for (const std::string& holder : last.other_holders) {
-    for (const auto key : {keys::removals, keys::incarnation})
+    for (const auto key : {keys::removals, keys::incarnation, keys::held})
       estate.copies_stay.push_back(
           Condition::not_written_since(KeyRange::only(key(holder)), before.revision));
   }

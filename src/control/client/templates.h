@@ -27,7 +27,7 @@ Result<Picking> pick_template(const Client& client, const std::string& name,
 // sound. An empty `digest` is any.
 bool has_sound_copy(const Client& client, const std::string& host, const std::string& name,
                     const std::string& digest = "");
-// Whether any host has one just now, even one that a roll has in hand.
+// Whether any host has one just now, even one in the hand of a roll that would tell of its loss.
 Result<bool> is_kept(const Client& client, const std::string& name, const std::string& digest);
 
 struct LastCopies {

@@ -66,7 +66,10 @@ std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Ro
     parts.push_back({.writes = {{hold, after.id()}}});
   } else if (holds(before, was) && !holds(after, is)) {
     if (is.step() == RollHost::INTERRUPTED) return abandon(after.id(), is.name(), cordons);
-    parts.push_back({{Condition::equals(hold, after.id())}, {Write::erase(hold)}});
+    const KeyRange hook = KeyRange::only(keys::forgotten_hook(is.name()));  // An earlier roll's.
+    for (const Condition& none :
+         {Condition::absent(hook), Condition::equals(hook.begin, keys::kAnyRoll)})
+      parts.push_back({{Condition::equals(hold, after.id()), none}, {Write::erase(hold)}});
   }
   if (begins(was, is) && !cordons.value_of(cordon).starts_with(keys::kBy)) {
     parts.push_back({{Condition::not_written_since(KeyRange::only(cordon), cordons.revision)},
@@ -101,10 +104,12 @@ Result<Cordon> read_cordon(Store& store, const std::string& host) {
   return is_only_a_rolls(cordon) ? Cordon::kOfARoll : Cordon::kOfAnOperator;
 }
 
-Status check_not_held(Store& store, const std::string& host) {
+Status check_not_held(const Client& client, const std::string& host) {
+  Store& store = client.store();
   const std::string key = keys::held(host);
+  const std::string hook = keys::forgotten_hook(host);
   return until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(key)}));
+    ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(key), KeyRange::only(hook)}));
     if (!found.has(key)) return true;
     const Result<StoredRoll> stored = read_roll(store, printable(found.value_of(key)));
     if (absl::IsUnavailable(stored.status())) return stored.status();
@@ -117,8 +122,11 @@ Status check_not_held(Store& store, const std::string& host) {
                    "`caravan fleet status {0}`",
                    stored->roll.id(), host);
     }
+    // Or the host would tell of that hook again after a restore.
+    if (const Result<AgentClient> agent = client.agent(host); agent.ok() && found.has(hook))
+      agent->note_hook(found.value_of(hook), /*running=*/false).IgnoreError();
     return try_write(store, {{Condition::not_written_since(KeyRange::only(key), found.revision)},
-                             {Write::erase(key), Write::erase(keys::forgotten_hook(host))}});
+                             {Write::erase(key), Write::erase(hook)}});
   });
 }
 

@@ -35,6 +35,6 @@ enum class Cordon { kNone, kOfARoll, kOfAnOperator };
 Result<Cordon> read_cordon(Store& store, const std::string& host);
 // FAILED_PRECONDITION, saying what to do, while a roll holds the host. It erases a hold that no
 // roll answers for, and the note of that roll's hook.
-Status check_not_held(Store& store, const std::string& host);
+Status check_not_held(const Client& client, const std::string& host);
 
 }  // namespace caravan

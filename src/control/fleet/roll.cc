@@ -58,10 +58,8 @@ void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t n
 void note_templates(RollHost& member, const api::Host& host) {
   for (const api::Template& image : host.templates()) {
     if (!image.held() && !image.on_disk() && !image.unreadable()) continue;
-    const bool disputed =
-        image.untagged() || image.conflicted() ||
-        member.mutable_template_digests()->insert({image.name(), image.digest()}).first->second !=
-            image.digest();
+    const bool disputed = image.untagged() || image.conflicted();
+    if (!disputed) (*member.mutable_template_digests())[image.name()] = image.digest();
     const std::string noted = image.name() + (disputed ? "@" + image.digest() : "");
     if (std::ranges::count(member.templates(), noted) == 0) member.add_templates(noted);
   }

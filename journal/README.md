@@ -91,6 +91,7 @@ so each file also names a test that is.
 | [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
 | [reading-the-manuals.md](reading-the-manuals.md) | The code against the documents of what it relies on |
 | [races-in-fault-tests.md](races-in-fault-tests.md), [races-in-command-tests.md](races-in-command-tests.md) | The races of the tests on real processes |
+| [orders.md](orders.md) | How an operator's order acts at most once, and never after a later one |
 | [order-of-writes.md](order-of-writes.md) | One rule for every place where a client's write can wait |
 | [switching-off.md](switching-off.md) | Who may say that a host can be switched off |
 | [unreadable-templates.md](unreadable-templates.md) | Why a failed read of a template is no verdict |

@@ -8,13 +8,13 @@
 #include <unistd.h>
 
 #include <array>
-#include <future>
 
 #include "agent/web/scrape.h"
 #include "base/http/http_server.h"
 #include "base/notifier.h"
 #include "base/process.h"
 #include "base/random.h"
+#include "base/threads.h"
 #include "member/agreement.h"
 #include "member/child.h"
 #include "member/client.h"
@@ -168,11 +168,11 @@ Result<Verdict> Process::guard(Disk& disk, Instant deadline) {
       spdlog::warn("an operator has vouched for this member's disk");
       return Verdict{Step::kLead};
     }
-    std::vector<std::future<Sighting>> looks;
-    for (const Peer& peer : peers.others)
-      looks.push_back(std::async(std::launch::async, look_at, peer, options_.security));
-    std::vector<Sighting> others;
-    for (std::future<Sighting>& look : looks) others.push_back(look.get());
+    std::vector<Sighting> others(peers.others.size());
+    std::vector<Task> looks;
+    for (size_t i = 0; i < others.size(); ++i)
+      looks.emplace_back([&, i] { others[i] = look_at(peers.others[i], options_.security); });
+    looks.clear();
     Verdict verdict = judge(peers.self.name, disk, others);
     if (verdict.step == Step::kWait) {
       if (Clock::now() > deadline)
@@ -256,7 +256,7 @@ Result<FirstStart> Process::prepare(const Verdict& verdict, const Disk& disk) {
 Result<int> Process::watch_etcd() {
   {
     Notifier over;
-    const std::jthread tending([&] { tend(over); });
+    const std::jthread tending = own_thread([&] { tend(over); });
     const absl::Cleanup stop = [&] { over.close(); };
     std::array<pollfd, 2> events{{{endings_.get(), POLLIN}, {child_->ended(), POLLIN}}};
     while (::poll(events.data(), events.size(), -1) <= 0) continue;

@@ -3,11 +3,13 @@
 import contextlib
 import os
 import shutil
+import signal
+import time
 
 import pytest
 from faults.network import Namespace, why_unavailable
 from harness import BIN, FAILED, MIB, Cli, wait_until
-from test_hung_disk import run_to_end
+from test_hung_disk import add_host_whose_disk_hangs, run_to_end
 from test_templates import draft_of, file_of
 
 
@@ -62,3 +64,15 @@ def test_an_upload_ends_when_its_agent_freezes(narrow, cluster, tmp_path):
         a.freeze()
         wait_until(lambda: not upload.running(), "the upload to end")
         assert upload.exit_code() == FAILED and "does not answer" in upload.log()
+
+
+def test_a_hung_disk_holds_up_no_command_about_another_host(cluster):
+    """A call that waited for `a` would take over 30 s."""
+    add_host_whose_disk_hangs(cluster)
+    for host in cluster.add_hosts("c", "d"):
+        cluster.cli("template", "copy", "t1", "--to", host.name)
+    cluster.hosts["d"].kill_agent(signal.SIGTERM)
+    for words in (("template", "prune", "--host", "c"), ("host", "delete", "d")):
+        began = time.monotonic()
+        cluster.cli(*words)
+        assert time.monotonic() - began < 25

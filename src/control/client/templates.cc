@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "control/client/first_of.h"
 #include "control/client/parallel.h"
 #include "registry/generation.h"
 #include "registry/keys.h"
@@ -21,25 +22,42 @@ using Unread = std::map<std::string, Status>;
 constexpr int kMostLooks = 3;
 
 Result<bool> reads_sound_copy(const Client& client, const std::string& host,
-                              const std::string& name, const std::string& digest) {
+                              const std::string& name, const std::string& digest,
+                              const std::stop_token& stop = {}) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
-  ASSIGN_OR_RETURN(const Templates copies, agent.check_templates({name}));
+  ASSIGN_OR_RETURN(const Templates copies, agent.until(stop).check_templates({name}));
   return std::ranges::any_of(copies, [&](const api::Template& copy) {
     return copy.on_disk() && (digest.empty() ? !copy.untagged() : copy.digest() == digest);
   });
 }
 
+std::optional<std::string> any_sound(const Client& client, std::vector<std::string> hosts,
+                                     const std::string& name, const std::string& digest,
+                                     Unread& unread) {
+  std::erase_if(hosts, [&](const std::string& host) { return unread.contains(host); });
+  std::vector<Status> failures(hosts.size());
+  const auto found = first_of(hosts.size(), [&](size_t i, const std::stop_token& stop) {
+    const Result<bool> sound = reads_sound_copy(client, hosts[i], name, digest, stop);
+    if (!stop.stop_requested()) failures[i] = sound.status();
+    return sound.value_or(false);
+  });
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (!failures[i].ok()) unread[hosts[i]] = failures[i];
+  }
+  return found ? std::optional(hosts[*found]) : std::nullopt;
+}
+
 Result<std::optional<std::string>> sound_holder(const Client& client, const std::string& name,
                                                 const std::string& except,
-                                                const std::string& digest,
+                                                const std::string& digest, Unread& unread,
                                                 bool even_in_a_roll = false) {
   ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, client.registry().holders_of(name));
+  std::vector<std::string> hosts;
   for (const HostEntry& holder : holders) {
-    const std::string& host = holder.record.name();
-    if (holder.held && !even_in_a_roll) continue;
-    if (host != except && has_sound_copy(client, host, name, digest)) return host;
+    if (holder.record.name() != except && (!holder.held || even_in_a_roll))
+      hosts.push_back(holder.record.name());
   }
-  return std::nullopt;
+  return any_sound(client, hosts, name, digest, unread);
 }
 
 Result<Templates> unused_on(const Client& client, const api::Host& host) {
@@ -69,16 +87,18 @@ Result<std::optional<std::string>> keeper_of(const Client& client, const Templat
   const auto keeps = [&](const HostEntry& holder) {
     return std::ranges::count(unused, holder.record.name(), &api::Template::host) == 0;
   };
-  std::ranges::stable_sort(holders, {}, [&](const HostEntry& holder) {
-    return std::pair(!keeps(holder), holder.cordoned);
-  });
+  const auto sound_among = [&](const std::vector<std::string>& hosts) {
+    return any_sound(client, hosts, unused.front().name(), unused.front().digest(), unread);
+  };
+  std::erase_if(holders, [](const HostEntry& holder) { return holder.held; });
+  std::ranges::stable_sort(holders, {}, &HostEntry::cordoned);
+  std::vector<std::string> keepers;
   for (const HostEntry& holder : holders) {
-    const std::string& host = holder.record.name();
-    if (unread.contains(host) || holder.held) continue;
-    const Result<bool> sound =
-        reads_sound_copy(client, host, unused.front().name(), unused.front().digest());
-    if (!sound.ok()) unread[host] = sound.status();
-    if (sound.value_or(false)) return keeps(holder) ? std::nullopt : std::optional(host);
+    if (keeps(holder)) keepers.push_back(holder.record.name());
+  }
+  if (sound_among(keepers)) return std::nullopt;
+  for (const HostEntry& holder : holders) {
+    if (!keeps(holder) && sound_among({holder.record.name()})) return holder.record.name();
   }
   return std::ranges::min_element(unused, {}, &api::Template::unreadable)->host();
 }
@@ -212,15 +232,18 @@ bool has_sound_copy(const Client& client, const std::string& host, const std::st
 }
 
 Result<bool> is_kept(const Client& client, const std::string& name, const std::string& digest) {
+  Unread unread;
   ASSIGN_OR_RETURN(const auto holder,
-                   sound_holder(client, name, "", digest, /*even_in_a_roll=*/true));
+                   sound_holder(client, name, "", digest, unread, /*even_in_a_roll=*/true));
   return holder.has_value();
 }
 
 Result<LastCopies> last_copies_on(const Client& client, const std::string& host) {
   LastCopies last;
+  Unread unread;
   const auto look_for = [&](const auto& copy) -> Status {
-    ASSIGN_OR_RETURN(const auto holder, sound_holder(client, copy.name(), host, copy.digest()));
+    ASSIGN_OR_RETURN(const auto holder,
+                     sound_holder(client, copy.name(), host, copy.digest(), unread));
     (holder ? last.other_holders : last.names).insert(holder.value_or(copy.name()));
     return ok();
   };
@@ -282,7 +305,7 @@ Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
       const bool may_be_last =
           copy.host() == keepers[name] ||
           (copy.unreadable() &&
-           !sound_holder(client, name, copy.host(), copy.digest()).value_or(std::nullopt));
+           !sound_holder(client, name, copy.host(), copy.digest(), unread).value_or(std::nullopt));
       const bool stays = may_be_last && !dispensable.contains(name);
       if (!stays && unread.contains(copy.host())) {
         passed_over.insert(copy.host());

@@ -155,11 +155,12 @@ def test_a_host_that_only_lacks_etcd_is_shown_with_its_troubles(cluster, web, br
         cluster.add_host("a", flags=("--etcd", gate.url))
         apply_herd(cluster, count=2)
         pid = cluster.vms()["web-0"]["pid"]
-    wait_until(lambda: cluster.hosts["a"].show()["state"] == "unreachable", "a to be missed")
-    os.kill(pid, signal.SIGKILL)
-    browser.open(web.address, "hosts/a")
-    browser.wait_for(".notice.bad", "does not reach etcd")
-    browser.wait_for(".notice.bad", "1 VM lost")
+        gate.close_at(b".")
+        wait_until(lambda: cluster.hosts["a"].show()["state"] == "unreachable", "a to be missed")
+        os.kill(pid, signal.SIGKILL)
+        browser.open(web.address, "hosts/a")
+        browser.wait_for(".notice.bad", "does not reach etcd")
+        browser.wait_for(".notice.bad", "1 VM lost")
 
 
 def test_hosts_are_grouped_by_site(cluster, web, browser):

@@ -28,13 +28,6 @@ if(CARAVAN_SANITIZE)
 else()
   add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 12000 --all-paths)
   add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 1800 --random-planner)
-  # One seed of each is expected to fail, by a defect in journal/open.md. No other may.
-  set_tests_properties(Simulation.EveryPromiseHolds PROPERTIES
-    FAIL_REGULAR_EXPRESSION "NEVER"
-    PASS_REGULAR_EXPRESSION
-      "seed 7838: [^\n]* has changed /caravan/generation/awaited/[^\n]*\n12000 seeds, 1 failed")
-  set_tests_properties(Simulation.APlannerCanCostOnlyTime PROPERTIES
-    PASS_REGULAR_EXPRESSION "seed 1000: [^\n]* stood still for 5.02 s[^\n]*\n1800 seeds, 1 failed")
 endif()
 # Each uses every core, but need not have them to itself.
 set_tests_properties(Simulation.EveryPromiseHolds Simulation.APlannerCanCostOnlyTime

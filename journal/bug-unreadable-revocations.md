@@ -5,7 +5,7 @@
 **The cause.** Every reader took a failed read or parse for no text.
 
 **The fix.** `Revocations::read` gives nothing only for a file that is absent. A keyring warns of any other failure, and a host with no earlier list admits only members. A registry with no list does not lift that, since the file may be a revocation that never reached it.
-A whole list of another authority only warns, or a new authority would close every host. A host that cannot keep the list on its disk has not confirmed it.
+A whole list of another authority only warns, or a new authority would close every host. Our first fix missed that an agent's own copy is empty after a new authority, which an independent check found. A host that cannot keep the list on its disk has not confirmed it.
 
 **The tests.** `test_an_agent_whose_only_list_is_cut_short_admits_nobody_until_etcd_has_one`, `test_a_host_that_cannot_keep_the_list_has_not_confirmed_it` and `CredentialsTest`.
 

@@ -329,13 +329,14 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   const Status fetched = client.ok() ? fetch_revocations(*client, directory) : client.status();
   const Result<std::set<std::string>> fleet = fetched.ok() ? hosts_of_fleet(*client) : fetched;
   if (absl::IsPermissionDenied(fleet.status())) return fleet.status();
-  RETURN_IF_ERROR(revoke_certificates(directory, holders, fleet.value_or(std::set<std::string>())));
+  RETURN_IF_ERROR(
+      revoke_certificates(directory, holders, fleet.ok() ? std::optional(*fleet) : std::nullopt));
 
   const auto deliver = [&]() -> Result<Delivery> {
     RETURN_IF_ERROR(fetched);  // So that nothing waits for etcd twice.
     RETURN_IF_ERROR(publish_revocations(*client, directory).status());
     record(*client, {"revoke-certificates", describe(holders), "", hosts_among(holders)});
-    return deliver_revocations(*client, directory, hosts_among(holders));
+    return deliver_revocations(*client, directory, holders);
   };
   const std::string list = revocations_file(directory);
   Report report{

@@ -195,14 +195,14 @@ Result<Issued> renew_certificate(const fs::path& directory, const Issued& old, L
 }
 
 Status revoke_certificates(const fs::path& directory, const std::set<Principal>& holders,
-                           const std::set<std::string>& hosts) {
+                           const std::optional<std::set<std::string>>& hosts) {
   ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
   ASSIGN_OR_RETURN(auto serials, serials_in(directory));
   ASSIGN_OR_RETURN(Revocations list, revocations_in(directory));
   for (const Principal& holder : holders) {
     uint32_t generation = list.generation_for(holder);
     if (!serials.contains(holder) && generation == 0 &&
-        !(holder.role == Role::kHost && hosts.contains(holder.name))) {
+        !(holder.role == Role::kHost && hosts && hosts->contains(holder.name))) {
       return error(Code::kNotFound,
                    "{} has issued no certificate to {}; see `caravan certs list`. If another copy "
                    "of the folder has, issue one here too, and then this revokes both",
@@ -212,7 +212,7 @@ Status revoke_certificates(const fs::path& directory, const std::set<Principal>&
       if (list.serials.size() < kMostSerials) list.serials.emplace(serial, unix_ms() / 1000);
       generation = std::max(generation, generation_of(serial));
     }
-    list.revoke(holder, generation);
+    list.revoke(holder, generation, /*closes=*/hosts.has_value());
   }
   return write_revocations(directory, list).status();
 }

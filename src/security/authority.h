@@ -47,10 +47,10 @@ Result<Issued> renew_certificate(const std::filesystem::path& directory, const I
 
 // Revokes every certificate that these have been given so far, and any renewal of one, whichever
 // copy of the folder made it. NOT_FOUND for a name that is neither known to the folder nor one of
-// the fleet's `hosts`.
+// the fleet's `hosts`. Give those only if the folder has just had the fleet's list.
 Status revoke_certificates(const std::filesystem::path& directory,
                            const std::set<Principal>& holders,
-                           const std::set<std::string>& hosts = {});
+                           const std::optional<std::set<std::string>>& hosts = {});
 // Adds to the folder's list whatever another copy of the folder has revoked, and gives the result.
 // Text that the authority did not sign adds nothing.
 Result<Revocations> merge_revocations(const std::filesystem::path& directory,

@@ -244,13 +244,14 @@ Status Keyring::reload_identity() {
 void Keyring::read_revocations(const fs::path& file) {
   const Result<std::optional<std::string>> text = Revocations::read(file);
   Status usable = text.ok() ? ok() : invalid("{}", message_of(text.status()));
-  if (const std::optional<std::string> pem = text.value_or(std::nullopt)) {
+  // Once the fleet has a new authority, the process's own copy is empty, or is the old one's.
+  const bool own_copy = file != revocations_file(directory_);
+  if (const auto pem = text.value_or(std::nullopt); pem && !(own_copy && pem->empty())) {
     if (const Status whole = take_lists(*pem); !whole.ok())
       usable = error(whole.code(), "{}: {}", file.string(), message_of(whole));
   }
   const MutexLock lock(mutex_);
-  // The process's own copy may be from before the fleet had a new authority.
-  if (usable.ok() || (absl::IsPermissionDenied(usable) && file != revocations_file(directory_))) {
+  if (usable.ok() || (absl::IsPermissionDenied(usable) && own_copy)) {
     unusable_lists_.erase(file);
   } else {
     unusable_lists_[file] = usable;

@@ -280,6 +280,8 @@ TEST_F(CredentialsTest, TheListsOfAnEarlierAuthorityShutNobodyOut) {
   must(a->reload());
   const Security restarted = must(Keyring::of_host(folder_, "a"));
   restarted->read_revocations(folder_ / "kept.crl");
+  std::ofstream(folder_ / "kept since.crl") << a->revocations().pem;
+  restarted->read_revocations(folder_ / "kept since.crl");
   for (const Security& each : {a, restarted})
     must(each->vet(next.of_viewer("noc")->credentials()->certificate));
 }

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,7 +18,9 @@ namespace caravan {
 //
 // Each revocation of a name adds the lineage of its latest generation. The folder that signs may
 // not know of later ones, so that entry also has a *cutoff*, and covers the keys of every
-// generation that were made by then.
+// generation that were made by then. Clocks can be wrong, so one that is made with the fleet's list
+// at hand also *closes* a whole block of generations, which no copy can have left without the
+// fleet.
 struct Revocations {
   // The most that can go round a fleet, since etcd takes 1.5 MiB in one request.
   static constexpr size_t kMaxBytes = 1408 << 10;
@@ -31,7 +34,7 @@ struct Revocations {
 
   // These two leave `pem` as it is.
   void add(const Revocations& other);
-  void revoke(const Principal& holder, uint32_t generation);  // And the ones before it.
+  void revoke(const Principal& holder, uint32_t generation, bool closes);  // And the earlier ones.
   void sign(const Identity& authority);
 
   bool empty() const { return serials.empty() && lineages.empty(); }
@@ -45,7 +48,8 @@ struct Revocations {
   std::string pem;
   Dates serials;
   Dates lineages;
-  Dates cutoffs;  // By lineage. The entries of release 0.1.0 have none.
+  Dates cutoffs;                  // By lineage. The entries of release 0.1.0 have none.
+  std::set<std::string> closers;  // Those of them that close their blocks.
 };
 
 }  // namespace caravan

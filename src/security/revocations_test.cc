@@ -1,5 +1,7 @@
 #include "security/revocations.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 #include <thread>
 
@@ -23,6 +25,14 @@ class RevocationsTest : public testing::Test {
   static std::string revoke(const fs::path& folder, const Principal& holder) {
     must(revoke_certificates(folder, {holder}));
     return must(merge_revocations(folder, "")).pem;
+  }
+  // What `copy_` issues after a revocation of its own, on a machine whose clock is an hour fast.
+  Issued issued_again_too_late() {
+    revoke(copy_.path(), kAda);
+    const Identity authority = must(read_identity(IdentityFiles::of_authority(folder_)));
+    const uint32_t generation = must(revocations_in(copy_.path())).generation_for(kAda);
+    const Profile profile{kAda, "", 2h, generation, unix_ms() / 1000 + 3600};
+    return must(Issued::of(*make_identity(profile, &authority).certificate, ""));
   }
   bool refuses(const Issued& issued) const { return !judge_->vet(issued.pem).ok(); }
 
@@ -97,6 +107,35 @@ TEST_F(RevocationsTest, AnOlderCopyCoversGenerationsThatItHasNeverHeardOf) {
 
   must(merge_revocations(folder_, of_the_copy));
   EXPECT_FALSE(refuses(must(issue_certificate(folder_, kAda))));
+}
+
+TEST_F(RevocationsTest, OneWithTheFleetsListAtHandTrustsNoClock) {
+  const Issued unheard_of = issued_again_too_late();
+  must(revoke_certificates(folder_, {kAda}, std::set<std::string>()));
+  EXPECT_TRUE(must(revocations_in(folder_)).covers(unheard_of));
+  const Issued next = must(issue_certificate(folder_, kAda));
+  EXPECT_FALSE(must(revocations_in(folder_)).covers(next));
+
+  fs::remove(revocations_file(folder_));
+  judge_->offer_revocations(revoke(folder_, kAda));
+  EXPECT_TRUE(refuses(ada_) && refuses(unheard_of) && refuses(next));
+  EXPECT_EQ(judge_->revocations().lineages.size(), 2);
+}
+
+// Nothing but the clocks tells such a key from one that was made after the revocation.
+TEST_F(RevocationsTest, KnownDefectNorDoesOneWithoutIt) {
+  const Issued unheard_of = issued_again_too_late();
+  judge_->offer_revocations(revoke(folder_, kAda));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refuses(unheard_of)), "unheard_of");
+}
+
+TEST_F(RevocationsTest, RepeatsInAnOutageSpareAKeyThatIsIssuedAfterIt) {
+  revoke(copy_.path(), kA);
+  const std::string repeated = revoke(copy_.path(), kA);
+  must(revoke_certificates(folder_, {kA}, std::set<std::string>()));
+  const Issued next = must(issue_certificate(folder_, kA));
+  judge_->offer_revocations(must(merge_revocations(folder_, repeated)).pem);
+  EXPECT_TRUE(refuses(a_) && !refuses(next));
 }
 
 TEST_F(RevocationsTest, TheDatesInAListOfTheFirstReleaseCutNothingOff) {

@@ -78,3 +78,12 @@ def test_an_agent_hears_of_a_members_renewal_on_the_connection_that_it_has(clust
     a = add_host(cluster, "a")
     (renewed,) = cluster.cli("certs", "renew", "--etcd-members", "--valid-for", "400d")["renewed"]
     wait_until(lambda: expiry_s(a, "etcd") * 1000 == renewed["expires_unix_ms"], "the new date")
+
+
+def test_an_earlier_keys_renewal_from_a_fast_clock_keeps_no_other_out(cluster):
+    cluster.cli("certs", "issue", cluster.certs, "--host", "a")
+    age(cluster, "host-a", days_left=500, days_old=0.5)  # It is valid from a day before its issue.
+    put(cluster, "/caravan/certs/hosts/a", (cluster.certs / "host-a.crt").read_bytes())
+    add_host(cluster, "a")
+    renewal = cluster.cli("certs", "renew", "--host", "a", "--valid-for", "400d")
+    assert renewal["confirmed_hosts"] == ["a"]

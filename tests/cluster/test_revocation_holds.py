@@ -202,3 +202,12 @@ def test_a_revocation_that_its_caller_could_not_finish_writes_nothing(cluster, c
     cli.run(*revoke, *flags, expect=(FAILED, BAD_INPUT))
     assert (cluster.certs / "ca.crl").read_text() == before
     cluster.cli("host", "list")
+
+
+def test_a_host_that_is_revoked_with_a_person_refuses_her_or_is_named(cluster):
+    add_host(cluster, "a")
+    add_host(cluster, "b").kill()
+    issue(cluster, "operator", "ada")
+    told = cluster.cli("certs", "revoke", "--host", "a", "--host", "b", "--operator", "ada")
+    assert (told["confirmed_hosts"], told["unreachable_hosts"]) == (["a"], ["b"])
+    assert "has been revoked" in refusal(cluster, "a")

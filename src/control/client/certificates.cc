@@ -7,6 +7,7 @@
 #include "registry/access.h"
 #include "registry/generation.h"
 #include "registry/keys.h"
+#include "security/grpc_security.h"
 
 namespace caravan {
 namespace {
@@ -18,18 +19,18 @@ Status end_sign_of_life(const Client& client, const std::string& host) {
   return entry->alive ? client.registry().sign_off({host, entry->record.incarnation()}) : ok();
 }
 
-// Of one key, an agent keeps the certificate that lasts longer. Of two, the later is the one in
-// use.
-bool is_as_good(const std::string& pem, const Issued& ours) {
+// Of one key, an agent keeps the certificate that lasts longer. Of two keys, the one with the later
+// renewal is in use, unless it has been revoked or that date is yet to come.
+bool is_as_good(const std::string& pem, const Issued& ours, const Keyring& keyring) {
   const Result<Certificate> there = Certificate::parse(pem);
-  if (!there.ok() || !there->check_dates().ok()) return pem == ours.pem;
+  if (!there.ok() || !keyring.admit(*there).ok()) return pem == ours.pem;
   return have_one_key(*parse_certificate(pem), *parse_certificate(ours.pem))
              ? there->expires_unix_ms >= ours.expires_unix_ms
-             : there->issued_unix_ms > ours.issued_unix_ms;
+             : there->issued_unix_ms > ours.issued_unix_ms && there->issued_unix_ms <= unix_ms();
 }
 
 enum class Answer { kHasIt, kNotYet, kKeepsLongerLived };
-using Question = std::function<Answer(const AgentClient&)>;
+using Question = std::function<Answer(const records::Host&)>;
 
 // Only an agent's own answer counts, since whoever is being revoked may be able to write to etcd.
 // `expected` are hosts to name even if etcd does not list them.
@@ -44,9 +45,8 @@ Result<Delivery> await(const Client& client, std::set<std::string> expected,
     std::erase_if(hosts, [&](const HostEntry& host) {
       return !concerns(host.record.name()) || settled.contains(host.record.name());
     });
-    const std::vector<Answer> answers = map_in_parallel(hosts, [&](const HostEntry& host) {
-      return ask(client.agent(host.record.name(), host.record.api_address()));
-    });
+    const std::vector<Answer> answers =
+        map_in_parallel(hosts, [&](const HostEntry& host) { return ask(host.record); });
     delivery.unconfirmed.clear();
     for (size_t i = 0; i < hosts.size(); ++i) {
       const std::string& name = hosts[i].record.name();
@@ -102,7 +102,7 @@ Result<bool> publish_renewals(const Client& client, std::span<const Issued> host
       ASSIGN_OR_RETURN(const Snapshot before, client.store().read(ranges));
       Transaction write;
       for (const auto& [key, issued] : by_key) {
-        if (is_as_good(before.value_of(key), *issued)) continue;
+        if (is_as_good(before.value_of(key), *issued, *client.security())) continue;
         write.conditions.push_back(
             Condition::not_written_since(KeyRange::only(key), before.revision));
         write.writes.push_back({key, issued->pem});
@@ -124,7 +124,7 @@ Result<std::set<std::string>> hosts_of_fleet(const Client& client) {
 }
 
 Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory,
-                                     std::span<const std::string> revoked) {
+                                     const std::set<Principal>& revoked) {
   ASSIGN_OR_RETURN(const Revocations list, revocations_in(directory));
   ASSIGN_OR_RETURN(std::set<std::string> expected, hosts_of_fleet(client));
   // Whoever is being revoked may have erased a host's record.
@@ -133,24 +133,36 @@ Result<Delivery> deliver_revocations(const Client& client, const std::filesystem
     if (each.holder.role == Principal::Role::kHost && !each.revoked)
       expected.insert(each.holder.name);
   }
-  const std::set<std::string> shut_out(revoked.begin(), revoked.end());
-  for (const std::string& host : shut_out) {
+  for (const std::string& host : hosts_among(revoked)) {
     expected.erase(host);
     RETURN_IF_ERROR(end_sign_of_life(client, host));
   }
-  const auto has_it = [&](const AgentClient& agent) {
+  const auto is_revoked = [&](const std::string& host) {
+    return revoked.contains({Principal::Role::kHost, host});
+  };
+  // A revoked host's VMs run on, and only this can tell it whom to keep from them.
+  const bool of_a_person = std::ranges::any_of(revoked, &Principal::is_person);
+  const auto without_list = std::make_shared<Keyring>(*client.security()->credentials());
+  const auto has_it = [&](const records::Host& host) {
+    const std::string& address = host.api_address();
+    const AgentClient agent =
+        is_revoked(host.name())
+            ? AgentClient(host.name(), address,
+                          channel_to_agent(without_list, host.name(), address), "")
+            : client.agent(host.name(), address);
     return agent.take_revocations(list.pem).ok() ? Answer::kHasIt : Answer::kNotYet;
   };
   return await(
-      client, expected, [&](const std::string& host) { return !shut_out.contains(host); }, has_it);
+      client, expected, [&](const std::string& host) { return of_a_person || !is_revoked(host); },
+      has_it);
 }
 
 Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts) {
   std::map<std::string, int64_t> expiries;
   for (const Issued& issued : hosts) expiries.emplace(issued.holder.name, issued.expires_unix_ms);
-  const auto has_it = [&](const AgentClient& agent) {
-    const Result<api::Host> said = agent.get_host();
-    const int64_t wanted = expiries.at(agent.host());
+  const auto has_it = [&](const records::Host& host) {
+    const Result<api::Host> said = client.agent(host.name(), host.api_address()).get_host();
+    const int64_t wanted = expiries.at(host.name());
     if (!said.ok() || said->certificate_expires_unix_ms() < wanted) return Answer::kNotYet;
     return said->certificate_expires_unix_ms() == wanted ? Answer::kHasIt
                                                          : Answer::kKeepsLongerLived;

@@ -36,9 +36,10 @@ Result<bool> publish_renewals(const Client& client, std::span<const Issued> host
 Result<std::set<std::string>> hosts_of_fleet(const Client& client);
 
 // Once they are published. These ask the agents themselves, and wait for them for some seconds at
-// most. Every host of the fleet must confirm a list, but for those that it has just `revoked`.
+// most. Every host of the fleet must confirm a list, but for those that are just `revoked`, if no
+// person is.
 Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory,
-                                     std::span<const std::string> revoked);
+                                     const std::set<Principal>& revoked);
 Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts);
 
 }  // namespace caravan

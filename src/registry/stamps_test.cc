@@ -261,6 +261,16 @@ TEST_F(KnownDefect, MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(awaits), "awaits");
 }
 
+TEST_F(KnownDefect, AHostThatLiesAsItRejoinsHasNoMadeUpHostAwaited) {
+  records::Memo memo = a_.membership().memo();
+  memo.add_neighbours("made-up");
+  restore(save());
+  rejoin_as("a", memo);
+  const std::vector<std::string> awaited = recovery().awaited;
+  ASSERT_THAT(awaited, ::testing::IsSupersetOf({"a", "b", "c"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(awaited, ElementsAre("a", "b", "c")), "made-up");
+}
+
 TEST_F(KnownDefect, ASilentHostThatJoinedAfterTheSnapshotIsAwaited) {
   const Snapshot saved = save();
   HostRegistry& late = start("d");

@@ -54,8 +54,13 @@ Result<std::optional<std::string>> sound_holder(const Client& client, const std:
   ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, client.registry().holders_of(name));
   std::vector<std::string> hosts;
   for (const HostEntry& holder : holders) {
-    if (holder.record.name() != except && (!holder.held || even_in_a_roll))
-      hosts.push_back(holder.record.name());
+    const std::string& host = holder.record.name();
+    if (holder.held) {
+      const KeyRange hook = KeyRange::only(keys::forgotten_hook(host));
+      ASSIGN_OR_RETURN(const Snapshot unwatched, client.store().read({hook}));
+      if (!even_in_a_roll || unwatched.has(hook.begin)) continue;
+    }
+    if (host != except) hosts.push_back(host);
   }
   return any_sound(client, hosts, name, digest, unread);
 }

@@ -8,6 +8,8 @@ An independent check of 0.1.0 found it.
 
 **The fix.** A creation fails once its VMs have written no page for 15 s. A dump or a clone does not wait for a quarantine, and waits 30 s for its turn.
 
-An agent times each call on its folder of templates, which has 20 s and the time of its bytes at 10 MB/s. While one is overdue, the metadata of its answer to `GetHost` says so. A command that makes VMs or templates asks every 2 s, and then gives up. Such a host also refuses other hosts that it has no place for, where it used to call itself busy for good. We did not have the agent abandon the call on its disk, since a late rename could undo a later order.
+An agent times each system call on a template's file, which has 30 s and the time of its bytes at 125 kB/s. While one is overdue, the metadata of its answer to `GetHost` names the template. A command that needs that template asks every 2 s, and then gives up. The host also refuses that template to hosts that it has no place for, where it used to call itself busy for good. We did not have the agent abandon the call on its disk, since a late rename could undo a later order.
 
-**Test.** `test_progress.py` and `Revival.IsAdvisedAtOnceToWhoeverDumpsTheVm`.
+Our first version had one limit of 20 s for a whole write, and one sign for the whole folder. An independent check showed that it failed a disk whose syncs took 4.5 s, and that one hung file ended the copies of other templates.
+
+**Test.** `test_progress.py`, whose hung disk is also a slow one for another template, and `Revival.IsAdvisedAtOnceToWhoeverDumpsTheVm`.

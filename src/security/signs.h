@@ -2,7 +2,8 @@
 
 namespace caravan {
 
-// An agent adds this key to the metadata of its answer to GetHost while its disk hangs.
+// An agent adds this key to the metadata of its answer to GetHost once for each template whose file
+// hangs, with that template's name.
 inline constexpr const char* kDiskHangs = "caravan-disk-hangs";
 
 }  // namespace caravan

@@ -8,7 +8,8 @@ import time
 
 import pytest
 from faults.network import Namespace, why_unavailable
-from harness import BIN, FAILED, MIB, Cli, wait_until
+from harness import BIN, FAILED, MIB, Cli, output_of, wait_until
+from harness.refusals import Delay
 from test_hung_disk import add_host_whose_disk_hangs, run_to_end
 from test_templates import draft_of, file_of
 
@@ -27,13 +28,26 @@ def test_a_creation_whose_process_stands_still_fails_and_blocks_no_drain(cluster
     cluster.cli("drain", "a", "--to", "b")
 
 
-def test_a_creation_ends_when_its_hosts_disk_hangs(cluster):
+def test_a_creation_ends_when_its_file_hangs_and_not_when_the_disk_is_slow(cluster, tmp_path):
     a, b = cluster.add_hosts("a", "b")
-    cluster.cli("template", "create", "t", "--host", "b", "--size", "1MiB")
-    (a.state_dir / "templates").mkdir(exist_ok=True)
-    os.mkfifo(draft_of(a.state_dir / "templates" / file_of(b, "t").name))
-    code, log = run_to_end(cluster, "vm", "create", "vm", "--host", "a", "--template", "t")
-    assert code == FAILED and "its disk hangs" in log, log
+    for name in ("hung", "slow"):
+        cluster.cli("template", "create", name, "--host", "b", "--size", "1MiB")
+    folder = a.state_dir / "templates"
+    folder.mkdir(exist_ok=True)
+    os.mkfifo(draft_of(folder / file_of(b, "hung").name))
+    syncs = len(folder.parents) + 2
+    create = ("vm", "create", "--host", "a", "--template")
+
+    def waits_at_the_pipe():
+        waits = output_of("ps", "-L", "-o", "wchan:32=", "-p", str(a.pid))
+        return "wait_for_partner" in waits or "fifo_open" in waits or not hung.running()
+
+    with cluster.cli.daemon(tmp_path / "hung", *create, "hung", "unmade") as hung:
+        wait_until(waits_at_the_pipe, "the write to hang")
+        with Delay("fsync", f"{36_000 // syncs}ms").within(a.pid, tmp_path / "trace"):
+            cluster.cli(*create, "slow", "made")
+        wait_until(lambda: not hung.running(), "the other creation to end")
+        assert hung.exit_code() == FAILED and "its disk hangs" in hung.log(), hung.log()
 
 
 @pytest.fixture

@@ -33,22 +33,65 @@ Status sync_folder(const fs::path& path) {
   return ::fsync(folder.get()) == 0 ? ok() : os_error("cannot sync {}", path.string());
 }
 
-Status make_durable_folder(const fs::path& path) {
-  if (const Status made = make_folder(path); !made.ok()) return {Code::kInternal, made.message()};
+}  // namespace
+
+// Times each system call of a piece of work on a file.
+class NativeFolder::Call {
+ public:
+  Call(NativeFolder& folder, std::string file) : folder_(folder), file_(std::move(file)) {
+    next_step();
+  }
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call() {
+    const MutexLock lock(folder_.mutex_);
+    folder_.calls_due_.erase(this);
+  }
+
+  void next_step(uint64_t bytes = 0) {
+    constexpr Duration kPatience = 30s;
+    constexpr Duration kSlowestByte = 8us;  // 125 kB/s.
+    const MutexLock lock(folder_.mutex_);
+    folder_.calls_due_.erase(this);
+    Instant due = Clock::now() + kPatience;
+    // It may have to wait for those that are under way.
+    for (const auto& [other, its_due] : folder_.calls_due_) due = std::max(due, its_due);
+    folder_.calls_due_[this] = due + kSlowestByte * static_cast<int64_t>(bytes);
+  }
+  const std::string& file() const { return file_; }
+
+ private:
+  NativeFolder& folder_;
+  const std::string file_;
+};
+
+std::vector<std::string> NativeFolder::hung() const {
+  const MutexLock lock(mutex_);
+  std::vector<std::string> files;
+  for (const auto& [call, due] : calls_due_) {
+    if (Clock::now() > due) files.push_back(call->file());
+  }
+  return files;
+}
+
+Status NativeFolder::make_durably(Call& call) const {
+  if (const Status made = make_folder(path_); !made.ok()) return {Code::kInternal, made.message()};
   // Any of those above it may be new. One that is not ours to open is not.
-  for (fs::path above = path; above.has_relative_path();) {
+  for (fs::path above = path_; above.has_relative_path();) {
     above = above.parent_path();
     if (::access(above.c_str(), R_OK | W_OK) != 0) break;
     RETURN_IF_ERROR(sync_folder(above));
+    call.next_step();
   }
   return ok();
 }
 
-Status write_and_sync(const fs::path& path, uint64_t size,
-                      std::span<const Folder::Extent> extents) {
+Status NativeFolder::write_and_sync(const fs::path& path, uint64_t size,
+                                    std::span<const Extent> extents, Call& call) {
   ASSIGN_OR_RETURN(const Fd file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
   for (auto [offset, bytes] : extents) {
     while (!bytes.empty()) {
+      call.next_step(bytes.size());
       const ssize_t count =
           ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
       if (count <= 0) return os_error("cannot write {}", path.string());
@@ -56,41 +99,11 @@ Status write_and_sync(const fs::path& path, uint64_t size,
       bytes = bytes.subspan(count);
     }
   }
+  call.next_step(size);
   if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0 || ::fsync(file.get()) != 0)
     return os_error("cannot write {}", path.string());
   ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // The host has these bytes already.
   return ok();
-}
-
-}  // namespace
-
-class NativeFolder::Call {
- public:
-  explicit Call(NativeFolder& folder, uint64_t bytes = 0) : folder_(folder) {
-    constexpr Duration kPatience = 20s;
-    constexpr Duration kSlowestByte = 100ns;  // 10 MB/s.
-    const MutexLock lock(folder_.mutex_);
-    // It may have to wait for those that are under way.
-    const Instant due = Clock::now() + kPatience;
-    const Instant latest =
-        folder_.calls_due_.empty() ? due : std::max(due, *folder_.calls_due_.rbegin());
-    due_ = folder_.calls_due_.insert(latest + kSlowestByte * static_cast<int64_t>(bytes));
-  }
-  Call(const Call&) = delete;
-  Call& operator=(const Call&) = delete;
-  ~Call() {
-    const MutexLock lock(folder_.mutex_);
-    folder_.calls_due_.erase(due_);
-  }
-
- private:
-  NativeFolder& folder_;
-  std::multiset<Instant>::iterator due_;
-};
-
-bool NativeFolder::hangs() const {
-  const MutexLock lock(mutex_);
-  return !calls_due_.empty() && Clock::now() > *calls_due_.begin();
 }
 
 NativeFolder::NativeFolder(const fs::path& path)
@@ -102,7 +115,6 @@ NativeFolder::NativeFolder(const fs::path& path)
 }
 
 Result<std::vector<std::string>> NativeFolder::list() {
-  const Call call(*this);
   RETURN_IF_ERROR(lock_.hold());
   ASSIGN_OR_RETURN(std::vector<std::string> files, files_in(path_));
   std::erase_if(files, [](const std::string& file) { return file.ends_with(kDraft); });
@@ -110,7 +122,8 @@ Result<std::vector<std::string>> NativeFolder::list() {
 }
 
 Status NativeFolder::read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) {
-  const Call call(*this, bytes.size());
+  Call call(*this, file);
+  call.next_step(bytes.size());
   RETURN_IF_ERROR(lock_.hold());
   const fs::path path = path_ / file;
   ASSIGN_OR_RETURN(const Fd from, open_file(path, O_RDONLY | O_NONBLOCK));
@@ -127,7 +140,7 @@ Status NativeFolder::read(const std::string& file, uint64_t offset, std::span<st
 
 // The kernel drops only pages that are clean.
 Status NativeFolder::uncache(const std::string& file) {
-  const Call call(*this);
+  const Call call(*this, file);
   const fs::path path = path_ / file;
   ASSIGN_OR_RETURN(const Fd cached, open_file(path, O_RDONLY | O_NONBLOCK));
   if (::sync_file_range(cached.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0)
@@ -138,18 +151,19 @@ Status NativeFolder::uncache(const std::string& file) {
 
 Status NativeFolder::write(const std::string& file, uint64_t size,
                            std::span<const Extent> extents) {
-  const Call call(*this, size);
-  RETURN_IF_ERROR(make_durable_folder(path_));
+  Call call(*this, file);
+  RETURN_IF_ERROR(make_durably(call));
   RETURN_IF_ERROR(lock_.hold());
   const std::string draft = file + kDraft;
-  Status written = write_and_sync(path_ / draft, size, extents);
+  Status written = write_and_sync(path_ / draft, size, extents, call);
+  call.next_step();
   if (written.ok()) written = rename(draft, file);
   if (!written.ok()) ::unlink((path_ / draft).c_str());
   return written;
 }
 
 Status NativeFolder::rename(const std::string& from, const std::string& to) {
-  const Call call(*this);
+  const Call call(*this, to);
   RETURN_IF_ERROR(lock_.hold());
   if (std::rename((path_ / from).c_str(), (path_ / to).c_str()) != 0)
     return os_error("cannot rename {}", (path_ / from).string());
@@ -157,7 +171,7 @@ Status NativeFolder::rename(const std::string& from, const std::string& to) {
 }
 
 Status NativeFolder::remove(const std::string& file) {
-  const Call call(*this);
+  const Call call(*this, file);
   RETURN_IF_ERROR(lock_.hold());
   const fs::path path = path_ / file;
   // On a read-only file system, unlink fails even for a file that is not there.

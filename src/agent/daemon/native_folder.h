@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include <set>
+#include <map>
 #include "agent/daemon/path_lock.h"
 #include "agent/host/folder.h"
 #include "base/clock.h"
@@ -23,15 +23,19 @@ class NativeFolder final : public Folder {
   Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& file) override;
-  bool hangs() const override;
+  std::vector<std::string> hung() const override;
 
  private:
   class Call;
 
+  Status make_durably(Call& call) const;
+  static Status write_and_sync(const std::filesystem::path& path, uint64_t size,
+                               std::span<const Extent> extents, Call& call);
+
   const std::filesystem::path path_;
   PathLock lock_;
   mutable Mutex mutex_;
-  std::multiset<Instant> calls_due_ GUARDED_BY(mutex_);
+  std::map<const Call*, Instant> calls_due_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

@@ -190,8 +190,9 @@ grpc::Status Service::record(const Context* context, Deed deed, grpc::Status out
 
 grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* reply) {
   return serve(context, reply, [&] {
-    if (context != nullptr && templates_->disk_hangs())
-      context->AddTrailingMetadata(kDiskHangs, "1");
+    for (const std::string& name : templates_->hung()) {
+      if (context != nullptr) context->AddTrailingMetadata(kDiskHangs, name);
+    }
     {
       // An operator who has just seen a drain end expects its frames to be gone.
       const Locked locked(host_->lock);

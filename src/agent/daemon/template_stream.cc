@@ -202,7 +202,8 @@ Status send_template(Templates& templates, Stream& stream, bool busy) {
   wire::TemplateReply reply;
   if (busy) {
     // Those who have the places may be waiting for the disk, and so never leave them.
-    templates.disk_hangs() ? reply.set_refusal("its disk hangs") : reply.set_busy(true);
+    templates.hung().contains(request.name()) ? reply.set_refusal("its disk hangs")
+                                              : reply.set_busy(true);
     return say(stream, reply);
   }
   if (request.only_check()) return send_verdict(templates, stream, request);

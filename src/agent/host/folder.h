@@ -34,8 +34,8 @@ class Folder {
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // One that is not there will do.
   virtual Status remove(const std::string& file) = 0;
-  // Whether one of the calls above has taken longer than any working disk would. It never blocks.
-  virtual bool hangs() const { return false; }
+  // The files whose calls have stood still for longer than on any working disk. It never blocks.
+  virtual std::vector<std::string> hung() const { return {}; }
 };
 
 }  // namespace caravan

@@ -261,6 +261,16 @@ api::TemplateList Templates::confirm(const std::set<std::string>& names) {
   return confirmed;
 }
 
+std::set<std::string> Templates::hung() const {
+  constexpr size_t kMost = 32;  // They must fit in a reply's metadata.
+  std::set<std::string> names;
+  for (const std::string& file : folder_.hung()) {
+    const std::string name = file.substr(0, file.find_first_of("@~"));
+    if (check_name("template", name).ok() && names.size() < kMost) names.insert(name);
+  }
+  return names;
+}
+
 std::map<std::string, uint64_t> Templates::repairs() const {
   const Locked locked(host_.lock);
   std::map<std::string, uint64_t> counts;

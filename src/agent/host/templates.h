@@ -63,7 +63,7 @@ class Templates {
   api::TemplateList confirm(const std::set<std::string>& names);
   // How often each one's file has been written again.
   std::map<std::string, uint64_t> repairs() const;
-  bool disk_hangs() const { return folder_.hangs(); }
+  std::set<std::string> hung() const;  // The names that wait for a disk which hangs.
   // Reads the file, for a host that wants to delete its own, and gives its digest. That host holds
   // its claim on the name meanwhile, so this one waits for none.
   Result<std::string> vouch(const std::string& name, const std::string& digest,

@@ -206,19 +206,23 @@ Status AgentClient::stream(const StreamCall& call, Duration limit, Effect effect
   return conclude(status, limit, effect, watchdog.verdict());
 }
 
-Status AgentClient::make(const StreamCall& call, Duration limit, Effect effect) const {
+Status AgentClient::make(const StreamCall& call, const std::string& template_name, Duration limit,
+                         Effect effect) const {
   return stream(call, limit, effect,
-                [this](const std::stop_token& stop) { return feel_pulse(stop); });
+                [&](const std::stop_token& stop) { return feel_pulse(template_name, stop); });
 }
 
-Status AgentClient::feel_pulse(const std::stop_token& stop) const {
+Status AgentClient::feel_pulse(const std::string& template_name,
+                               const std::stop_token& stop) const {
   grpc::ClientContext context;
   const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
   context.set_deadline(std::chrono::system_clock::now() + allowance_for());
   api::Host host;
   const grpc::Status status = stub_->GetHost(&context, {}, &host);
   if (is_silence(status)) return explain(status);
-  if (!context.GetServerTrailingMetadata().contains(kDiskHangs)) return ok();
+  const auto [first, end] = context.GetServerTrailingMetadata().equal_range(kDiskHangs);
+  if (std::none_of(first, end, [&](const auto& sign) { return sign.second == template_name; }))
+    return ok();
   return error(Code::kDeadlineExceeded, "host {} cannot finish its work, since its disk hangs",
                host_);
 }
@@ -323,7 +327,8 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
     });
   };
   const Status sent =
-      make(call, allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
+      make(call, header.name(),
+           allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
            Effect::kChange);
   RETURN_IF_ERROR(read);
   RETURN_IF_ERROR(sent);
@@ -340,7 +345,8 @@ Result<api::Template> AgentClient::fetch_template(const api::FetchTemplateReques
   const double half_limit = static_cast<double>(request.bandwidth_bits_per_s()) / 16;
   const double rate =
       half_limit > 0 ? std::min(half_limit, kSlowestLinkBytesPerS) : kSlowestLinkBytesPerS;
-  RETURN_IF_ERROR(until(stop).make(call, allowance_for(pages * kPageBytes, rate), Effect::kNone));
+  RETURN_IF_ERROR(until(stop).make(call, request.name(), allowance_for(pages * kPageBytes, rate),
+                                   Effect::kNone));
   return sanitized(std::move(reply));
 }
 
@@ -396,7 +402,8 @@ Result<AgentClient::Made> AgentClient::create_with_uids(
       return writer->Finish();
     });
   };
-  RETURN_IF_ERROR(make(call, allowance_for(kMakingBytes), Effect::kChange));
+  RETURN_IF_ERROR(
+      make(call, request.template_name(), allowance_for(kMakingBytes), Effect::kChange));
   return to_made(sanitized(std::move(reply)));
 }
 

@@ -119,9 +119,10 @@ class AgentClient {
   // `limit` is for each wait that `call` has the watchdog time.
   Status stream(const StreamCall& call, Duration limit, Effect effect = Effect::kNone,
                 const Watchdog::Pulse& pulse = {}) const;
-  // A stream that may take hours, and so ends as soon as the agent's disk hangs.
-  Status make(const StreamCall& call, Duration limit, Effect effect) const;
-  Status feel_pulse(const std::stop_token& stop) const;
+  // A stream that may take hours, and so ends as soon as the file of its template hangs.
+  Status make(const StreamCall& call, const std::string& template_name, Duration limit,
+              Effect effect) const;
+  Status feel_pulse(const std::string& template_name, const std::stop_token& stop) const;
   // Nothing has been sent if this fails. A call that fails does not tell.
   Status connect() const;
   Status conclude(const grpc::Status& status, Duration limit, Effect effect,

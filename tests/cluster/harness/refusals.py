@@ -42,14 +42,24 @@ class Refusal(NamedTuple):
             finally:
                 tracer.terminate()
 
+    def _action(self):
+        return f"error={self.error}:when={self.nth}"
+
     def _strace(self, trace):
         return (
             *("strace", "--follow-forks", "--detach-on=execve", "--quiet=all"),
             *("--interruptible=waiting", f"--output={trace}", "--output-append-mode"),
             f"--trace={self.calls}",
-            f"--inject={self.calls}:error={self.error}:when={self.nth}",
+            f"--inject={self.calls}:{self._action()}",
             *([f"--trace-path={self.path}"] if self.path else []),
         )
+
+
+class Delay(Refusal):
+    """Each of the calls succeeds, after the time that is given in place of the error."""
+
+    def _action(self):
+        return f"delay_enter={self.error}"
 
 
 def end_refusals(pid):

@@ -93,17 +93,16 @@ class Remover {
     if (last) write.writes = forgetting(now);
     write.reads = {{KeyRange::only(keys::incarnation(host_))}};
 
-    in_doubt_ = true;
-    ASSIGN_OR_RETURN(const Store::Reply after, store_.transact(write));
-    in_doubt_ = false;
-    if (!after.applied) {
-      deleted_.resize(deleted_before);
-      return false;
-    }
+    const Result<Store::Reply> after = store_.transact(write);
+    in_doubt_ = absl::IsUnavailable(after.status());
+    const bool applied = after.ok() && after->applied;
+    if (!applied && !in_doubt_) deleted_.resize(deleted_before);
+    RETURN_IF_ERROR(after.status());
+    if (!applied) return false;
     left_ = left_.subspan(vms.size());
     // The host may have come back between two runs of the write.
-    const bool back = !after.has(keys::incarnation(host_), next_incarnation(now));
-    removed_at_ = back ? now.revision : after.revision;
+    const bool back = !after->has(keys::incarnation(host_), next_incarnation(now));
+    removed_at_ = back ? now.revision : after->revision;
     return last;
   }
 

@@ -77,6 +77,29 @@ TEST_F(HostRemovals, AWriteWithNoAnswerNamesTheVmsAndDoesAllOrNothing) {
   EXPECT_THAT(must(registry_.hosts()), SizeIs(2));
 }
 
+class ViewersStore final : public Store {
+ public:
+  explicit ViewersStore(Store& store) : store_(store) {}
+
+  Result<Reply> transact(const Transaction& transaction) override {
+    return transaction.has_writes() ? denial_ : store_.transact(transaction);
+  }
+  Result<LeaseId> grant_lease(std::chrono::seconds) override { return denial_; }
+  Result<bool> renew_lease(LeaseId) override { return denial_; }
+  Status revoke_lease(LeaseId) override { return denial_; }
+
+ private:
+  Store& store_;
+  const Status denial_ = error(Code::kPermissionDenied, "that needs an operator");
+};
+
+TEST_F(HostRemovals, AWriteThatIsRefusedLeavesNoDoubt) {
+  add_vms(2);
+  must(a_.sign_off());
+  ViewersStore viewer(*store_);
+  EXPECT_EQ(message_of(remove_host(viewer, look_at("a")).status()), "that needs an operator");
+}
+
 TEST_F(HostRemovals, AHostMayHaveMoreVmsThanOneWriteHolds) {
   add_vms(kMaxGroup);
   add_vms(1, "more");

@@ -87,8 +87,12 @@ Status Notes::keep_revocations() {
                      store_.glance({key, KeyRange::only(keys::generation())}));
     Keyring sum(*security_->credentials());
     sum.offer_revocations(before.value_of(key.begin));
-    if (!sum.offer_revocations(pem)) {
-      whole = before.value_of(key.begin);
+    whole = before.value_of(key.begin);
+    if (!sum.offer_revocations(pem)) return true;
+    if (sum.revocations().pem.size() > Revocations::kMaxBytes) {
+      spdlog::warn(
+          "etcd lacks revocations, and has no room for a second list; run `caravan certs publish` "
+          "in each copy of the authority's folder");
       return true;
     }
     whole = sum.revocations().pem;

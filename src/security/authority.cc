@@ -222,15 +222,19 @@ Result<Revocations> merge_revocations(const fs::path& directory, std::string_vie
                    read_certificate(IdentityFiles::of_authority(directory).certificate));
   ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
   ASSIGN_OR_RETURN(Revocations ours, revocations_in(directory));
-  const std::vector<Result<Revocations>> lists = Revocations::parse_each(other_pem, *authority);
   Revocations theirs;
-  for (const Result<Revocations>& list : lists) {
-    if (list.ok()) theirs.add(*list);
+  size_t lists = 0;
+  for (const Result<Revocations>& list : Revocations::parse_each(other_pem, *authority)) {
+    if (!list.ok()) continue;
+    theirs.add(*list);
+    theirs.pem += list->pem;
+    ++lists;
   }
   if (ours.includes(theirs) && ours.pem.size() <= Revocations::kMaxBytes) return ours;
-  if (lists.size() == 1 && theirs.includes(ours)) {  // This needs no key.
-    RETURN_IF_ERROR(replace_file(revocations_file(directory), lists.front()->pem, 0644));
-    return lists.front();
+  // Only a folder that has the authority's key can make one list of several.
+  if (theirs.includes(ours) && (lists == 1 || !read_authority(directory).ok())) {
+    RETURN_IF_ERROR(replace_file(revocations_file(directory), theirs.pem, 0644));
+    return theirs;
   }
   ours.add(theirs);
   return write_revocations(directory, ours, theirs);

@@ -155,6 +155,9 @@ TEST_F(RevocationsTest, AFolderTakesEveryListThatTheFleetHas) {
   EXPECT_TRUE(merged.covers(ada_) && merged.covers(a_));
   judge_->offer_revocations(merged.pem);
   EXPECT_EQ(judge_->revocations().pem, merged.pem);
+
+  fs::remove(copy_.path() / "ca.key");
+  EXPECT_EQ(must(merge_revocations(copy_.path(), both)).pem, both);
 }
 
 class LongLedgerTest : public RevocationsTest {

@@ -27,7 +27,8 @@ MemoFile::MemoFile(const AgentOptions& options, HostRegistry& registry)
   if (!address.ok() || !is_of_this_machine(*address) || memo.registration().name() != host_)
     memo.clear_registration();
   const auto revocations = [keyring = options.security] {
-    return keyring ? keyring->revocations().pem : "";
+    // Several lists may be too long for one call, which would keep the host out.
+    return keyring ? keyring->revocations().pem.substr(0, Revocations::kMaxBytes) : "";
   };
   registry.membership().take_over(memo, {[this] { writer_.request(); }, revocations});
 }

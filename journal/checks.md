@@ -508,5 +508,4 @@ Three independent checks took fdb27b37 for up to an hour each, and three more th
 Two of the first 21 were found twice, and the scripts of all of them now hold. Of the later 21, eight were caused by the fixes. Seven of those scripts hold now, one with a remnant, and [the fix of the eighth was undone](bug-recall-closes-a-pipeline.md). [open.md](open.md) has all that is open.
 Nobody has tried to break the second set of fixes, those of the upgrade, or the engine's.
 
-Some changed tests have had no second reader. The fault suite allows exit code 5 whenever the source is silent, since only its agent can call it empty. The simulator expects no stall figure after a quarantine, and several of its scripts were staged anew.
-The tests of a hung disk, a wiped host's template and a store file of another size follow the new behaviour.
+The tests that those fixes changed have since had [an independent reading](suite.md#an-independent-reading-of-the-changed-tests).

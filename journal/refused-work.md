@@ -47,7 +47,7 @@ The mend of undone writes was written again.
 | K79, K81 to K86, K88, K90, K93, K95, K96 | They left with their features, unmended. |
 | K97 | Pages that were sent again after a loan were in no figure, so the test's sum lacked them. They are counted now, and the test has the limit of 0.1.0. It holds the link slow until the storm has come, and passed 20 times of 20. |
 | K98 | The limit of 1,500 ms is back, and is expected to fail. |
-| K99 | Three tests of a restore still give leave first. That has not been undone or checked again. |
-| K100 | The simulator and the outcomes have the limits of 0.1.0. In the fault suite, only a standstill of the test itself of 100 ms or more is still taken off a silence. A second reader judged the hold that outlasts a lease, and the fellows in quarantine, to be as strict. |
-| K101 | The fault suite's and the simulator's changes had that second reader. The other cluster tests were compared only by their removed assertions. |
+| K99 | Those tests still give leave first, and `test_forgotten_loans.py` has the loan without leave again. |
+| K100 | The simulator and the outcomes have the limits of 0.1.0. In the fault suite, only a standstill of the test itself of 100 ms or more is still taken off a silence. A second reader judged the hold that outlasts a lease, and the fellows in quarantine, to be as strict. [A later reading](suite.md#an-independent-reading-of-the-changed-tests) found them looser. |
+| K101 | [An independent reading](suite.md#an-independent-reading-of-the-changed-tests) gives its verdicts, and says what is still unread. |
 | K102 | [The stages run in turn again](suite.md#the-stages-run-in-turn-again). |

@@ -75,3 +75,36 @@ It now waits for that state. Every other failure had a fixed cause in a change o
 So the limit had held by its seed. The limit and the seed stay, and that assertion is expected to fail.
 
 `test_a_dump_gives_way_before_a_migration_that_began_after_it` once froze its VM in the middle of a step, so the dump was rightly refused. It now freezes the VM while that is paused.
+
+## An independent reading of the changed tests
+
+Somebody who had written none of them compared these tests with those of 0.1.0.
+
+| row | test | verdict |
+| --- | --- | --- |
+| K97 | The fault storm | Stricter. It has every old assertion, and one more. The link is slow until the storm has come. |
+| K98 | `HeldReplyAtEachPhase` | The limit of 1,500 ms is back as an expected failure. What stops a worsening is 1,545 ms, and 1,475 for the quickest phase. |
+| K99 | Restores that give leave first | They had lost the loan without leave, whose old staging raced the 1.6 s after which a new agent resumes such VMs. `test_forgotten_loans.py` now has it. It demands the quarantine if the agent starts within 1.5 s, and stages the other order for certain. It passed 20 times of 20, and does not run sanitized. |
+| K100 | `longest_wait`, in four assertions | Looser. A standstill of the test is taken off even if the VM was silent all through it. It is stricter than at fdb27b37. |
+| K100 | A hold that outlasts a lease | Looser, with cause, since that hold is a freeze. Nothing bounds how many trials are judged so. |
+| K100 | VMs in limbo | The fellows' excuse is narrow. But a victim that was only frozen, and never goes home, is excused without end. |
+| K100 | The guests of `test_clients.py` that come to rest | Looser, if the drain takes over 20 s. |
+| K100 | The outcomes | They have the old limits. One is expected to fail, by at most 2%. |
+| K101 | The restaged `Loan` test, and the tests of commands whose races were mended | As strict. `test_audit.py` also accepts a true answer from the source. |
+
+These changed between fdb27b37 and 469a55b7.
+
+| test | verdict |
+| --- | --- |
+| Exit code 5 with a muted source | Looser, with cause, since only its agent can call a host empty. It is allowed even if the source was back in time, and `source_empty` does not narrow it, since a resident always stays. `test_switching_off.py` demands the 5. |
+| The simulator's excuse of a stall | Looser, with cause. It excuses only a figure that is left out, and no standstill or wrong figure. Any earlier restore in the run counts, even one that did not touch the migration. |
+| The restaged scripts of the simulator | As strict, and the one that deletes 40 guests is stricter. `AGuestThatWasDeletedByForceOnTheWayDoesNotArrive` now avoids the order in which the source reaches etcd before the word does. Members no longer fail under a script, only under seeds. |
+| A hung disk | As strict. It demands exit code 5 and the cause, where it demanded 0. |
+| A wiped host's template | It keeps its assertions, but deletes the wiped host's record first. `test_unreadable_templates.py` has the record that stays. |
+| The store file's size | Stricter about other files. An unmarked file of 0.1.0 with another cap is now refused, and left whole. |
+| The upgrade | Stricter. It gained a wait for a state, and dpkg may no longer ask a question. |
+| Dumps | As strict. One test now freezes its VM between steps. |
+| A silent source, revivals after a restore, and `host delete` | As strict, or stricter. Each follows a rule that refuses more. |
+| Pipelines across a recall, and asyncio's cluster client | Two tests that passed are now expected to fail. Both are in [open.md](open.md). |
+
+The tests that the registry replaced, such as those of forged records and second copies, were not compared with their successors. Nor were those of the page, the package or certificates.

@@ -8,6 +8,8 @@
 
 **The fix.** Silence now changes no verdict, and a member that starts serves only once another has answered. A member takes a new seat only while the others have the same data. One whose database has been replaced, as when it was far behind, has no vote until all have once agreed. At the revision of a compaction, a member asks etcd for its latest hash.
 
+Our first version took a folder that had moved to another disk for a copy, and gave no seat while the others remembered a dispute, though they agreed. A second check found that the members then refused for good.
+
 | other options, rejected on paper | why not |
 | --- | --- |
 | Each member notes its own hash, and checks it at its start. | The note covers no later write, and each compaction voids it. The sound member would also have to take the lead from the damaged one. |

@@ -6,7 +6,7 @@
 
 **The cause.** etcd's checksum covers whatever it has read, and nothing else was checked before the rename.
 
-**The fix.** A member compares its data with the others' before it sends it, and the command goes on to the next. The command walks the new file's pages (`src/member/pages.h`), and with `--data-dir` also unpacks it. A salvage that lacks a part of the log keeps the earlier snapshot beside the new one. Only a snapshot is replaced.
+**The fix.** A member compares its data with the others' before it sends it, and the command goes on to the next. The command walks the new file's pages (`src/member/pages.h`), and with `--data-dir` also unpacks it. The earlier snapshot is kept beside a new one whose history does not include it, as after old disks, a restore, or a salvage without the whole log. Our first version kept it only in the last case, which a second check caught. Only a snapshot is replaced.
 
 To unpack each snapshot as a trial was rejected on paper. An operator's machine has no etcdctl, and a member would need room for two more copies just when it is full.
 

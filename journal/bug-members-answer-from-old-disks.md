@@ -17,7 +17,7 @@ Answers from memory now carry a stamp, and an agent without the registry pauses 
 
 **What it cost.** After an outage of the majority, commands and commits wait up to 3 s longer.
 
-**If every host is silent for those 3 s,** the data stays *unconfirmed* until one that was alive in it has shown a sound stamp. One is enough, since every live host has heard of nearly the last write.
+**If every host is silent for those 3 s,** the data stays *unconfirmed* until one that was alive in it has shown a sound stamp, or any that it knows if none was. One is enough, since every live host has heard of nearly the last write.
 Meanwhile `host delete` needs `--force`, and `vm list` says that it may lack VMs. Whatever else destroys or makes something needs an agent, whose first call proves the loss. That costs one write at such a start.
 
 **What cannot be mended.** Members that all have empty disks know of no host, and so are a new fleet until one calls. And a witness whose own disk is as old confirms old data. In both cases nothing that runs knows better.

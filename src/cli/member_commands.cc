@@ -149,10 +149,6 @@ Result<member::Saved> save_from_folder(const MemberFlags& flags) {
     warn(
         "etcd cannot read this folder's whole log, so the snapshot lacks the writes that only its "
         "log has");
-  if (!salvaged.earlier.empty()) {
-    warn(fmt::format("the earlier snapshot may have more, and is kept as {}",
-                     salvaged.earlier.string()));
-  }
   return salvaged.saved;
 }
 
@@ -161,6 +157,11 @@ Result<Report> snapshot(const Program& program, const MemberFlags& flags) {
   ASSIGN_OR_RETURN(const member::Saved saved, folder.empty()
                                                   ? save_from_cluster(program, flags.file)
                                                   : save_from_folder(flags));
+  if (!saved.earlier.empty()) {
+    warn(
+        fmt::format("the earlier snapshot may have writes that this one lacks, so it is kept as {}",
+                    saved.earlier.string()));
+  }
   return Report{Json{{"file", flags.file}, {"bytes", saved.bytes}, {"sha256", saved.sha256}},
                 fmt::format("Saved {} in {}.\n", format_bytes(saved.bytes), flags.file.string())};
 }

@@ -73,11 +73,11 @@ Status check_others_agree(const std::string& name, const View& cluster, const Se
   std::vector<Testimony> heard;
   std::optional<int64_t> compacted;
   for (const Seat& seat : cluster.seats()) {
-    if (seat.name() == name || cluster.disputed()) continue;
+    if (seat.name() == name) continue;
     if (const Result<Testimony> theirs = ask(seat, cluster, compacted, security); theirs.ok())
       heard.push_back(*theirs);
   }
-  if (cluster.disputed() || !are_alike(heard)) {
+  if (!are_alike(heard)) {
     return error(Code::kDataLoss,
                  "the other members' data differs, and this one could only copy either; restore a "
                  "snapshot on every member with `caravan etcd restore`");

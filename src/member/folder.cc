@@ -242,6 +242,12 @@ Status Folder::note_witness(const std::string& database_id) const {
   return replace_file(path_ / kWitness, database_id, 0600);
 }
 
+Status Folder::renew_witness() const {
+  if (is_there(path_ / kWitness) && read_file(path_ / kWitness, kKiB).value_or("").empty())
+    return ok();
+  return note_witness(database_id());
+}
+
 bool Folder::take_voucher() const { return ::unlink((path_.string() + ".vouched").c_str()) == 0; }
 
 Status Folder::move_data_to(const fs::path& aside) const {

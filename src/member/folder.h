@@ -7,7 +7,7 @@
 //   run/etcd:0      etcd's socket, in a folder that only the member's user can enter
 //   restored.db     a snapshot, from `restore` until the cluster has formed
 //   pledge          a `Disk`, until the cluster has formed
-//   witness         the `database_id` of the last database that was no mere copy
+//   witness         the `database_id`, or nothing while the database is a mere copy
 //   noted*          see notes.h; a restore leaves these
 //   outdated/       what it had when it last replaced itself
 //   old.XXXXXX/     what it had before a restore
@@ -66,6 +66,9 @@ class Folder {
   // See agreement.h. The database with which a cluster has formed is no copy.
   bool has_copy() const;
   Status note_witness(const std::string& database_id) const;
+  // Before etcd starts, unless it is known to have a copy. The folder may have moved to another
+  // disk, or be an earlier release's.
+  Status renew_witness() const;
   // Whether an operator has vouched for the disk. It says so only once.
   bool take_voucher() const;
 

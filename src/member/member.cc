@@ -120,9 +120,7 @@ Status Process::serve() {
     ASSIGN_OR_RETURN(const Verdict verdict, guard(disk, deadline));
     ASSIGN_OR_RETURN(const FirstStart first, prepare(verdict, disk));
     agreement_ = Agreement::kUnknown;
-    // The folder of an earlier release has no such note.
-    if (disk.holds() == Disk::LOG && verdict.step != Step::kRejoin && !folder_.has_copy())
-      folder_.note_witness(folder_.database_id()).IgnoreError();
+    if (disk.holds() == Disk::LOG) folder_.renew_witness().IgnoreError();
     leads_ = verdict.step == Step::kLead;
     enter(View::STARTING, "its etcd has yet to catch up");
     ::unlink(folder_.socket().c_str());
@@ -317,6 +315,7 @@ Status Process::compare() {
   RETURN_IF_ERROR(etcd_.describe(own));
   const std::string database = folder_.database_id();
   own.set_copied(folder_.has_copy());
+  if (own.copied()) folder_.note_witness("").IgnoreError();
   ASSIGN_OR_RETURN(const Comparison found, compare_data(etcd_, own, options_.security));
   agreement_ = found.verdict(agreement_);
   compared_at_ = Clock::now();

@@ -1,5 +1,8 @@
 #include "member/pages.h"
 
+#include <endian.h>
+
+#include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <set>
@@ -7,6 +10,8 @@
 #include <string_view>
 
 #include "proto/etcd.pb.h"
+#include "proto/generation.pb.h"
+#include "registry/keys.h"
 
 namespace caravan::member {
 namespace {
@@ -58,6 +63,8 @@ class Walk {
            visit(meta_.root, top, 0);
   }
 
+  History history;
+
  private:
   struct Tree {
     bool has_keys = false;  // It is etcd's bucket of keys, by revision.
@@ -104,9 +111,25 @@ class Walk {
       return value.size() > sizeof(Bucket) &&
              check_page(value.substr(sizeof(Bucket)), inner, depth);
     }
+    // A compaction drops the record of a last write that was an erasure.
+    if (key == "scheduledCompactRev") note_revision(value);
+    return !tree.has_keys || note_record(key, value);
+  }
+
+  void note_revision(std::string_view bytes) {
+    history.revision =
+        std::max(history.revision, static_cast<int64_t>(be64toh(take<uint64_t>(bytes))));
+  }
+
+  bool note_record(std::string_view revision, std::string_view bytes) {
     etcd::KeyValue record;
-    return !tree.has_keys || (record.ParseFromArray(value.data(), static_cast<int>(value.size())) &&
-                              !record.key().empty());
+    if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
+    note_revision(revision);
+    if (records::Run run; record.key() == keys::run() && run.ParseFromString(record.value()))
+      history.run = run.id();
+    if (record.key().starts_with(keys::ended_run()))
+      history.ended_runs[record.key()] = record.mod_revision();  // An erasure has none.
+    return !record.key().empty();
   }
 
   std::ifstream file_;
@@ -117,6 +140,15 @@ class Walk {
 
 }  // namespace
 
-bool has_sound_pages(const std::filesystem::path& database) { return Walk(database).run(); }
+bool History::includes(const History& earlier) const {
+  if (run == earlier.run) return revision >= earlier.revision;
+  const auto end = ended_runs.find(keys::ended_run(std::to_string(earlier.run)));
+  return end != ended_runs.end() && end->second > earlier.revision;
+}
+
+std::optional<History> read_pages(const std::filesystem::path& database) {
+  Walk walk(database);
+  return walk.run() ? std::optional(walk.history) : std::nullopt;
+}
 
 }  // namespace caravan::member

@@ -1,11 +1,24 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
 
 namespace caravan::member {
 
-// Whether every page of etcd's database is in its place, and every key's record can be parsed.
+// How far a database has come, by the runs of registry/stamps.h.
+struct History {
+  bool includes(const History& earlier) const;
+
+  int64_t revision = 0;
+  uint64_t run = 0;
+  std::map<std::string, int64_t> ended_runs;  // The revision of each such key.
+};
+
+// Empty unless every page of etcd's database is in its place, and every key's record can be parsed.
 // etcd sends a snapshot without looking at either, and an operator's machine may have no etcdctl.
-bool has_sound_pages(const std::filesystem::path& database);
+std::optional<History> read_pages(const std::filesystem::path& database);
 
 }  // namespace caravan::member

@@ -25,21 +25,9 @@ Status damaged(const Folder& folder) {
 
 Result<Salvaged> save(const Folder& folder, const fs::path& file, const Source& source,
                       bool has_log) {
-  Salvaged salvaged{.has_log = has_log};
-  const auto trial = [&](const fs::path& snapshot) -> Result<bool> {
-    ASSIGN_OR_RETURN(const bool usable, can_unpack(snapshot, folder));
-    if (!usable || has_log) return usable;
-    if (const Result<std::string> earlier = check_snapshot(file); earlier.ok()) {
-      std::error_code failure;
-      salvaged.earlier = fmt::format("{}.{:.12}", file.string(), *earlier);
-      fs::copy_file(file, salvaged.earlier, fs::copy_options::overwrite_existing, failure);
-      if (failure)
-        return error(Code::kInternal, "cannot keep {}: {}", file.string(), failure.message());
-    }
-    return true;
-  };
-  ASSIGN_OR_RETURN(salvaged.saved, save_snapshot(file, source, trial));
-  return salvaged;
+  const auto trial = [&](const fs::path& snapshot) { return can_unpack(snapshot, folder); };
+  ASSIGN_OR_RETURN(const Saved saved, save_snapshot(file, source, trial));
+  return Salvaged{saved, has_log};
 }
 
 // Empty if etcd cannot start on it.
@@ -80,7 +68,7 @@ Result<Salvaged> salvage(const fs::path& data_dir, const fs::path& file) {
   ASSIGN_OR_RETURN(const std::optional<Salvaged> whole, replay(copy, file));
   if (whole) return *whole;
   ASSIGN_OR_RETURN(const bool sound, is_sound(folder));
-  if (!sound || !has_sound_pages(folder.database())) return damaged(folder);
+  if (!sound || !read_pages(folder.database())) return damaged(folder);
   return save(copy, file, snapshot_of_database(folder.database()), /*has_log=*/false);
 }
 

@@ -10,7 +10,6 @@ namespace caravan::member {
 struct Salvaged {
   Saved saved;
   bool has_log = true;  // False if the log is damaged, so that the latest writes may be missing.
-  std::filesystem::path earlier;  // Then the snapshot that it has replaced is kept here.
 };
 
 // Saves all that a stopped member has, and leaves its data as it is. The database lags behind the

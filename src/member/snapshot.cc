@@ -119,15 +119,20 @@ Result<Saved> save_snapshot(const fs::path& file, const Source& source, const Tr
     if (!head.empty() && !is_head_of_snapshot(head))
       return invalid("{} is there, and is not a snapshot; choose another name", file.string());
   }
-  return save(target, "what the member has", source, [&](const fs::path& part) -> Status {
-    bool usable = has_sound_pages(part);
-    if (usable && is_usable) {
-      ASSIGN_OR_RETURN(usable, is_usable(part));
-    }
-    return usable ? ok()
-                  : error(Code::kDataLoss,
-                          "the member's database is damaged, so no snapshot was made");
-  });
+  fs::path kept;
+  const auto check = [&](const fs::path& part) -> Status {
+    const std::optional<History> history = read_pages(part);
+    ASSIGN_OR_RETURN(const bool usable, history&& is_usable ? is_usable(part) : true);
+    if (!history || !usable)
+      return error(Code::kDataLoss, "the member's database is damaged, so no snapshot was made");
+    const std::optional<History> earlier = read_pages(target);
+    if (!earlier || history->includes(*earlier)) return ok();
+    kept = fmt::format("{}.{:x}", target.string(), fresh_seed());
+    return move_file(target, kept);
+  };
+  ASSIGN_OR_RETURN(Saved saved, save(target, "what the member has", source, check));
+  saved.earlier = kept;
+  return saved;
 }
 
 Source snapshot_of_database(const fs::path& database) {

@@ -18,6 +18,7 @@ using Source = std::function<Status(const Sink&)>;
 struct Saved {
   uint64_t bytes = 0;
   std::string sha256;
+  std::filesystem::path earlier;  // Where the one that it replaced is kept, if that may have more.
 };
 
 // Gives its SHA-256, or INVALID_ARGUMENT unless it is a whole snapshot.

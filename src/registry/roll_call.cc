@@ -34,9 +34,11 @@ Status note_unconfirmed(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot now, store.glance({KeyRange::under(keys::hosts()),
                                                      KeyRange::only(keys::generation())}));
   const uint64_t generation = generation_in(now).id();
-  const std::set<std::string> alive = those_alive(now);
-  if (generation == 0 || alive.empty()) return ok();
-  const Write note{kUnconfirmed, fmt::format("{} {}", generation, fmt::join(alive, " "))};
+  std::set<std::string> witnesses = those_alive(now);
+  if (witnesses.empty())
+    std::ranges::copy(names_under(now, keys::hosts()), std::inserter(witnesses, witnesses.end()));
+  if (generation == 0 || witnesses.empty()) return ok();
+  const Write note{kUnconfirmed, fmt::format("{} {}", generation, fmt::join(witnesses, " "))};
   return store.transact({.writes = {note}}).status();
 }
 

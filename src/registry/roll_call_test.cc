@@ -45,6 +45,15 @@ TEST_F(RollCalls, TheDataIsUnconfirmedUntilOneOfThoseHostsHasSpoken) {
   must(check_confirmed(*store_, "tell"));
 }
 
+TEST_F(RollCalls, IfNoneWasAliveAnyThatIsKnownMustConfirmIt) {
+  hear(heartbeat_of(a_));
+  for (HostRegistry& agent : agents_) must(agent.sign_off());
+  roll_call_.begin(1h);
+  EXPECT_FALSE(check_confirmed(*store_, "tell").ok());
+  hear(heartbeat_of(start("c")));
+  must(check_confirmed(*store_, "tell"));
+}
+
 TEST_F(RollCalls, ARecoveryTakesItsPlace) {
   must(await_hosts(*store_, generation(), {{"d"}}));
   must(roll_call_.wait());

@@ -186,6 +186,16 @@ def test_a_member_with_a_flipped_bit_answers_nothing_and_replaces_itself(make_cl
     etcd.wait_until_healthy()
 
 
+def test_members_whose_folders_have_moved_still_outvote_a_damaged_one(make_cluster, tmp_path):
+    etcd = make_cluster(make_etcd=WatchedMembers).etcd
+    flip_a_bit(etcd, etcd.members["one"], list(etcd))
+    for member in etcd:
+        member.copy_data(tmp_path / "moved")
+        swap_disk(member, tmp_path / "moved")
+    etcd.start()
+    assert [rule["name"] for rule in etcd.cli("rule", "list")] == ["dongle"]
+
+
 def test_an_empty_member_decides_nothing_between_two_that_differ(make_cluster, tmp_path):
     etcd = make_cluster(make_etcd=WatchedMembers).etcd
     one, two, three = etcd

@@ -4,7 +4,7 @@ import os
 import re
 
 from harness import BAD_INPUT, FAILED, wait_until
-from harness.watched_members import WatchedMembers, put
+from harness.watched_members import WatchedMembers, copy_disk, put, swap_disk
 
 BLOCK = 4096
 
@@ -80,3 +80,19 @@ def test_a_snapshot_replaces_no_other_file_and_no_link(cluster, tmp_path):
     put(cluster.etcd, "/later", "x")
     cluster.cli("etcd", "snapshot", tmp_path / "link")
     assert b"/later" in (tmp_path / "link").readlink().read_bytes()
+
+
+def test_the_earlier_snapshot_is_kept_only_if_the_data_has_gone_back(cluster, tmp_path):
+    def save_again():
+        cluster.etcd.start()
+        cluster.cli("etcd", "snapshot", snapshot)
+        return [kept.read_bytes() for kept in snapshot.parent.glob(f"{snapshot.name}.*")]
+
+    copy_disk(cluster.etcd, tmp_path / "old")
+    put(cluster.etcd, "/later", "x")
+    snapshot = cluster.snapshot()
+    cluster.etcd.kill()
+    assert save_again() == []
+    current = snapshot.read_bytes()
+    swap_disk(cluster.etcd, tmp_path / "old")
+    assert save_again() == [current]

@@ -28,8 +28,8 @@ std::shared_ptr<grpc::Channel> dial_socket(const std::string& socket) {
 
 }  // namespace
 
-LocalEtcd::LocalEtcd(const std::string& socket, std::string token)
-    : channel_(dial_socket(socket)), token_(std::move(token)) {}
+LocalEtcd::LocalEtcd(const Folder& folder, std::string token)
+    : folder_(folder), channel_(dial_socket(folder.socket())), token_(std::move(token)) {}
 
 template <typename Response>
 Result<Response> LocalEtcd::call(const std::string& method, const Message& request,
@@ -144,7 +144,11 @@ Status LocalEtcd::compact(int64_t revision) {
 Status LocalEtcd::defragment() {
   // This drops nothing, but waits for a compaction that another member has ordered to end here.
   RETURN_IF_ERROR(compact(1));
-  return call<Nothing>("Maintenance/Defragment", Nothing(), kMaintenance).status();
+  const bool was_copy = folder_.has_copy();
+  Status done = call<Nothing>("Maintenance/Defragment", Nothing(), kMaintenance).status();
+  // The file is new, but what it holds is the member's own.
+  if (!was_copy) folder_.note_witness(folder_.database_id()).IgnoreError();
+  return done;
 }
 
 Status LocalEtcd::clear_full_alarm() {

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "member/folder.h"
 #include "member/snapshot.h"
 #include "proto/member.pb.h"
 
@@ -16,8 +17,9 @@ namespace caravan::member {
 // What a member asks of its own etcd, over the socket. Thread-safe.
 class LocalEtcd {
  public:
-  // The token is its administrator's, for data of 0.1.0 that has yet to be upgraded.
-  LocalEtcd(const std::string& socket, std::string token);
+  // The token is its administrator's, for data of 0.1.0 that has yet to be upgraded. The folder
+  // must outlast this.
+  LocalEtcd(const Folder& folder, std::string token);
 
   // Succeeds only if this etcd has every write that was confirmed before the call.
   Status catch_up();
@@ -44,6 +46,7 @@ class LocalEtcd {
   Result<Response> call(const std::string& method, const google::protobuf::Message& request,
                         Duration patience);
 
+  const Folder& folder_;
   const std::shared_ptr<grpc::Channel> channel_;
   const std::string token_;
 };

@@ -46,7 +46,7 @@ class Process {
       : options_(options),
         folder_(std::move(folder)),
         endings_(std::move(endings)),
-        etcd_(folder_.socket(), EtcdSocket::administrators_token(key)),
+        etcd_(folder_, EtcdSocket::administrators_token(key)),
         store_(std::make_shared<EtcdSocket>(folder_.socket())),
         notes_(folder_.path(), *store_, options.security) {}
 

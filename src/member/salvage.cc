@@ -42,7 +42,7 @@ Result<std::optional<Salvaged>> replay(const Folder& copy, const fs::path& file)
   command.insert(command.end(),
                  {"--force-new-cluster", "--log-level=error", "--enable-grpc-gateway=false"});
   ASSIGN_OR_RETURN(const Child child, Child::start(command, copy.run(), copy.lock()));
-  LocalEtcd etcd(copy.socket(), EtcdSocket::administrators_token(key));
+  LocalEtcd etcd(copy, EtcdSocket::administrators_token(key));
   for (const Instant end = Clock::now() + patience_with(copy.database()); !etcd.catch_up().ok();) {
     if (wait_for(child.ended(), POLLIN, 20ms) || Clock::now() > end) return std::nullopt;
   }

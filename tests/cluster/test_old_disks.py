@@ -12,6 +12,7 @@ from harness.members import Member
 from harness.watched_members import WatchedMembers, copy_disk, etcd_of, put, swap_disk, value_at
 from test_amnesia import create, held_templates, restore
 from test_awaited_hosts import wipe
+from harness.registry import channel_to
 from test_second_copies import commit_unseen_by_a
 
 hosts, vm = test_second_copies.hosts, test_second_copies.vm
@@ -194,6 +195,19 @@ def test_members_whose_folders_have_moved_still_outvote_a_damaged_one(make_clust
         swap_disk(member, tmp_path / "moved")
     etcd.start()
     assert [rule["name"] for rule in etcd.cli("rule", "list")] == ["dongle"]
+
+
+def test_so_do_members_that_have_defragmented_while_it_was_down(make_cluster):
+    cluster = make_cluster(make_etcd=WatchedMembers)
+    one, *others = etcd = cluster.etcd
+    flip_a_bit(etcd, one, [one])
+    for member in others:
+        put(member, "/key", "x")
+        with channel_to(cluster, member, "etcd") as channel:
+            channel.unary_unary("/caravan.member.Member/Defragment")(b"")
+    one.start()
+    etcd.wait_until_healthy()
+    assert [rule["name"] for rule in etcd.cli("rule", "list", "--etcd", one.url)] == ["dongle"]
 
 
 def test_an_empty_member_decides_nothing_between_two_that_differ(make_cluster, tmp_path):

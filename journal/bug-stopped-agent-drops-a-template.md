@@ -8,6 +8,8 @@
 
 **The fix.** `await_saved_templates` in `src/agent/daemon/emptiness.h` tries the write again, and waits by the drain's own rule for a last copy. The API serves meanwhile, and the log names the three ways out. Only other threads touch the disk, so one that hangs delays a stop by a second unless a last copy depends on it.
 
+An independent check then found that the waiting host still took VMs, whose arrival ended the wait, so that a shutdown took both. It now admits none once it is told to stop, and calls off those on their way. It is still listed as `ready`, so a drain can choose it and be refused.
+
 **What it cost.** A stop can wait without limit, as it does for a VM. SIGKILL still ends it. It does not wait while a VM keeps the memory, since that would hold up upgrades and save nothing.
 
 **The tests.** `test_unsaved_templates.py`.

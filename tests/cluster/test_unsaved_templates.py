@@ -22,6 +22,10 @@ def obstacle(cluster):
     return draft_of(file)
 
 
+def has_aborted(status):
+    return status["state"] == "aborted"
+
+
 def begin_stop(host):
     host.ended_on_purpose = True
     os.kill(host.pid, signal.SIGTERM)
@@ -46,6 +50,20 @@ def test_or_until_an_operator_has_seen_to_the_template(cluster, obstacle, order)
     cluster.cli("template", order[0], "web", *order[1:])
     wait_until(lambda: not a.running(), "the agent to end")
     assert a.exit_code() == 0
+
+
+def test_meanwhile_it_takes_no_vm(cluster, obstacle):
+    a, _ = cluster.hosts["a"], cluster.add_host("b")
+    generate(cluster, "big", "b", "16MiB")
+    cluster.cli("vm", "create", "v", "--host", "b", "--template", "big")
+    id = cluster.begin("migrate", "v", "--to", "a", "--mode", "precopy", "--bandwidth", "1mbit")
+    wait_until(a.copies, "the VM to be on its way")
+    begin_stop(a)
+    assert "was stopped" in cluster.wait_for_migration(id, has_aborted)["reason"]
+    assert "is stopping" in cluster.cli("migrate", "v", "--to", "a", expect=None)["reason"]
+    creation = ("vm", "create", "w", "--host", "a", "--template", "web")
+    assert "is stopping" in cluster.cli(*creation, expect=None)["error"]
+    assert a.running()
 
 
 def test_it_does_not_wait_while_a_vm_keeps_the_memory_for_the_next_agent(cluster, obstacle):

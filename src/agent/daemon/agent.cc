@@ -246,6 +246,17 @@ bool every_vm_has_a_process(Host& host) {
   return false;
 }
 
+// The stop may have to wait, and the machine may go down right after it.
+void take_no_more_vms(Host& host) {
+  const Locked locked(host.lock);
+  host.told_to_stop = true;
+  const auto arriving = [](const Vm& vm) { return vm.metadata().standing == Standing::kArriving; };
+  for (const auto& vm : host.hypervisor.select(arriving)) {
+    if (vm->observer != nullptr)
+      vm->observer->give_up(fmt::format("the agent on {} was stopped", host.name()));
+  }
+}
+
 [[noreturn]] void live(Host& host, Templates& templates, TemplateExchange& exchange,
                        Migrations& migrations, SyncLoop& loop, EventLog& events,
                        const Uptime& uptime, const sigset_t& endings) {
@@ -254,6 +265,7 @@ bool every_vm_has_a_process(Host& host) {
       if (const Status ended = loop.run(); !ended.ok()) give_up_name(host, ended);
     });
     while (pause_unless_ended(endings, 1h)) continue;
+    take_no_more_vms(host);
     while (!every_vm_has_a_process(host)) host.platform.sleep(kAliveInterval);
     await_saved_templates(host, templates, exchange);
     loop.stop();

@@ -69,6 +69,7 @@ api::Emptiness check_empty(Host& host, const Migrations& migrations, Templates& 
 // The disk may hang, so only other threads touch it.
 void await_saved_templates(Host& host, Templates& templates, TemplateExchange& exchange) {
   constexpr Duration kPatience = 1s;
+  const bool had_vm = has_vm_at_rest(host);  // One that was just committing must not end the wait.
   const BackgroundCall<Duration> glance(host.platform, [&] { return templates.repair_files(); });
   std::ignore = glance.result(kPatience);
   std::optional<BackgroundCall<api::TemplateList>> saving;
@@ -78,7 +79,7 @@ void await_saved_templates(Host& host, Templates& templates, TemplateExchange& e
     if (!saving)
       saving.emplace(host.platform, [&templates, names] { return templates.check(names); });
     if (saving->result(kPatience)) saving.reset();
-    if (has_vm_at_rest(host)) return;
+    if (had_vm && has_vm_at_rest(host)) return;
     const api::TemplateList copies = templates.list();
     const auto last = std::ranges::find_if(copies.templates(), [&](const api::Template& copy) {
       return copy.held() && is_at_risk(host, exchange, copy);

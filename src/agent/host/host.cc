@@ -3,10 +3,15 @@
 #include "base/units.h"
 
 namespace caravan {
+namespace {
 
-Status Host::check_not_stopping() const {
-  return stopping ? error(Code::kFailedPrecondition, "the agent on {} is stopping", name()) : ok();
+Status agent_is_stopping(const std::string& host) {
+  return error(Code::kFailedPrecondition, "the agent on {} is stopping", host);
 }
+
+}  // namespace
+
+Status Host::check_not_stopping() const { return stopping ? agent_is_stopping(name()) : ok(); }
 
 Status Host::check_open() const {
   ASSIGN_OR_RETURN(const HostEntry entry, registry.host(name()));
@@ -15,7 +20,7 @@ Status Host::check_open() const {
                  "host {0} is cordoned and takes no VMs; see `caravan host uncordon {0}`", name());
   }
   const Locked locked(lock);
-  RETURN_IF_ERROR(check_not_stopping());
+  if (told_to_stop || stopping) return agent_is_stopping(name());
   if (drain.empty()) return ok();
   return error(Code::kFailedPrecondition,
                "host {} is being drained by migration {} and takes no VMs", name(), drain);

@@ -35,7 +35,8 @@ struct Host {
   const std::function<Status()> check_alone = ok;
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
-  bool stopping GUARDED_BY(host_lock) = false;  // The agent would not see anything new through.
+  bool told_to_stop GUARDED_BY(host_lock) = false;  // VMs may still leave, but none may come.
+  bool stopping GUARDED_BY(host_lock) = false;      // The agent would not see anything new through.
 
   bool registry_away GUARDED_BY(host_lock) = false;  // It did not take the last sign of life.
   uint32_t vms_lost GUARDED_BY(host_lock) = 0;       // etcd gives them to it, and it has no copy.

@@ -67,7 +67,7 @@ void withhold_missing(api::Migration& status);
 // an operator decides.
 inline bool awaits_operator(const api::Migration& status) {
   return status.state() == api::Migration::UNCONFIRMED &&
-         status.waits_for() == api::Migration::OPERATOR;
+         status.waits_for() == api::Migration::REVIVAL;
 }
 
 Account account_of(const Decision& whole, std::span<const Decision> rounds);

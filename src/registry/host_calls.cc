@@ -92,8 +92,12 @@ class Call {
             vector_of(request.tombstone_unless_moved().vms()), {}, {}));
       case Request::kOwnVms:
         return give(registry_.vms_on(host));
-      case Request::kLocate:
+      case Request::kLocate: {
+        // First, since a host has its VMs recorded before it ceases to be awaited.
+        ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(store_, host));
+        add(!hearing.recovering);
         return give(registry_.locate(vector_of(request.locate().vms())));
+      }
       case Request::kPrevailing:
         return give(prevailing(store_, vector_of(request.prevailing().vms())));
       case Request::kTombstones:

@@ -205,6 +205,12 @@ Result<std::vector<records::Vm>> HostRegistry::locate(Vms vms) {
   return vms_in(call([&](Request& r) { set_vms(r.mutable_locate(), vms); }));
 }
 
+Result<HostRegistry::Located> HostRegistry::locate_after_loss(Vms vms) {
+  ASSIGN_OR_RETURN(const Answer answer,
+                   call([&](Request& r) { set_vms(r.mutable_locate(), vms); }));
+  return Located{vector_of(answer.vms()), answer.yes()};
+}
+
 Result<std::vector<std::string>> HostRegistry::prevailing(Vms peers_copies) {
   if (peers_copies.empty()) return std::vector<std::string>();
   return names_in(call([&](Request& r) { set_vms(r.mutable_prevailing(), peers_copies); }));

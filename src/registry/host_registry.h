@@ -70,6 +70,11 @@ class HostRegistry {
   Result<bool> tombstone_unless_moved(Vms vms);  // All or none, of up to kMaxGroup.
   Result<std::vector<records::Vm>> own_vms();
   Result<std::vector<records::Vm>> locate(Vms vms);
+  struct Located {
+    std::vector<records::Vm> vms;
+    bool complete = false;  // No host is awaited, which might have one of them.
+  };
+  Result<Located> locate_after_loss(Vms vms);
   Result<std::vector<std::string>> prevailing(Vms peers_copies);  // See inventory.h.
   Result<std::vector<records::Vm>> tombstones();
   // PERMISSION_DENIED without an operator's permit.

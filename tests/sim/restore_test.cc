@@ -1,7 +1,5 @@
 // etcd is restored under agents that run on. The seeds do that at random moments.
 
-#include <gtest/gtest-spi.h>
-
 #include "agent/host/quarantine.h"
 #include "registry/generation.h"
 #include "sim/stage.h"
@@ -55,9 +53,33 @@ TEST_F(Restore, InACommitLeavesBothCopiesStoppedAndEitherCanBeRevived) {
   EXPECT_THAT(move->ending->reason(), testing::HasSubstr("forgotten"));
   cut_link(0);
   EXPECT_TRUE(revive(destination, vm).ok());
+  EXPECT_TRUE(discard(source, vm).ok());
+  world.scheduler.sleep(2s);
+  const Migration recorded = world.etcd.truth().migration(move->id).value().record.status();
+  EXPECT_THAT(recorded.quarantined_vms(), testing::IsEmpty());
+  EXPECT_THAT(recorded.resolved_vms(), testing::ElementsAre(vm));
 }
 
-// A known defect: see journal/open.md.
+TEST_F(Restore, JustAfterATakeoverIsUnconfirmedUntilTheDestinationReportsTheVm) {
+  start({vm}, Options::POSTCOPY);
+  ASSERT_TRUE(await_commit());
+  cut_link(1);
+  ++etcd_cuts(source);
+  AWAIT(copy(vm, destination).is(Standing::kResident));
+  ++etcd_cuts(destination);
+  world.restores.restore_latest();
+  --etcd_cuts(source);
+  ASSERT_TRUE(await_operator());
+  world.scheduler.sleep(10s);
+  EXPECT_EQ(report().state(), Migration::UNCONFIRMED);
+  --etcd_cuts(destination);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_THAT(move->ending->committed_vms(), testing::ElementsAre(vm));
+  EXPECT_THAT(move->ending->quarantined_vms(), testing::ElementsAre(vm));
+  cut_link(0);
+  EXPECT_TRUE(discard(source, vm).ok());
+}
+
 TEST_F(Restore, InALaterRoundLeavesTheVmsThatHadMovedInTheReport) {
   const Names vms = {vm, make_guests(1, 1).front()};
   options.set_commit_each(true);
@@ -72,7 +94,8 @@ TEST_F(Restore, InALaterRoundLeavesTheVmsThatHadMovedInTheReport) {
     return copy(each, destination).is(Standing::kResident);
   };
   ASSERT_EQ(std::ranges::count_if(vms, moved), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move->ending->committed_vms_size(), 1), "committed_vms");
+  EXPECT_THAT(move->ending->committed_vms(),
+              testing::ElementsAre(*std::ranges::find_if(vms, moved)));
 }
 
 TEST_F(Restore, OfACommitThatHadBeenForgottenDoesNotStopTheVmThatRanOnAtHome) {

@@ -153,6 +153,12 @@ void Outbound::settle() {
     return host_.registry.close_migration(status(), /*overwrite=*/true);
   };
   driver_.insist(close).IgnoreError();
+  // Copies in quarantine outlast the record only if etcd has forgotten it.
+  while (const int left = status().quarantined_vms_size()) {
+    host_.platform.sleep(kPollInterval);
+    follow_settlement();
+    if (status().quarantined_vms_size() < left) driver_.insist(close).IgnoreError();
+  }
 }
 
 // Returns whether the status is final, with no copy left here.
@@ -161,6 +167,7 @@ bool Outbound::follow_settlement() {
   if (goes_by_registry() && !is_final(status())) {
     Result<MigrationEntry> entry = error(Code::kUnavailable, "copies here are waiting");
     Departures departures;
+    forgotten_.note_homecomings(host_, record_);
     if (!settlement_->holds_copies()) {
       host_.lock.unlocked([&] {
         entry = host_.registry.migration(id_);
@@ -171,7 +178,11 @@ bool Outbound::follow_settlement() {
       });
     }
     const bool stands = unheard_end_ || awaits_operator(status());
-    if (!stands || !absl::IsUnavailable(entry.status())) report_recovery(entry, departures);
+    if (!entry.ok() && !absl::IsUnavailable(entry.status())) {
+      report_forgotten();
+    } else if (entry.ok() || !stands) {
+      report_recovery(entry, departures);
+    }
   }
   const bool no_copies = copies_left_by(host_, id_).empty();
   if (recovered_ && no_copies && is_final(status()) && !owes_word_) settlement_->stop_reading();
@@ -201,6 +212,15 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Depart
   Recovered found = recover_status(host_, record_, *settlement_, unheard_end_, entry, departures);
   owes_word_ = found.owes_word.value_or(owes_word_);
   board_.post(std::move(found.status));
+}
+
+void Outbound::report_forgotten() {
+  owes_word_ = false;
+  const std::vector<records::Vm> group(record_.vms().begin(), record_.vms().end());
+  Result<HostRegistry::Located> located;
+  host_.lock.unlocked([&] { located = host_.registry.locate_after_loss(group); });
+  board_.post(
+      forgotten_.report(host_, record_, located.value_or(HostRegistry::Located()), status()));
 }
 
 // A destination that has restarted has ended the migration, which may have been listed as aborted.

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "agent/host/driver.h"
+#include "agent/host/forgotten_migration.h"
 #include "agent/host/recovered_status.h"
 #include "agent/host/settlement.h"
 #include "agent/host/status_board.h"
@@ -49,6 +50,7 @@ class Outbound {
   void record_ending();
   void report_recovery(const Result<MigrationEntry>& entry, const Departures& departures)
       REQUIRES(host_lock);
+  void report_forgotten() REQUIRES(host_lock);
   void attend();
   void check_refusal();
   Status close_rounds(uint32_t last);
@@ -83,6 +85,7 @@ class Outbound {
   // The source's last status, if a cancel has ended it before the destination's word came. It is
   // set before the settlement begins.
   std::optional<api::Migration> unheard_end_;
+  ForgottenMigration forgotten_;
 
   StatusBoard board_;
 };

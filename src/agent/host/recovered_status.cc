@@ -35,7 +35,7 @@ void leave_unconfirmed(api::Migration& status) {
   const auto unheard = [&](const std::string& vm) { return among(status.quarantined_vms(), vm); };
   moved.erase(std::remove_if(moved.begin(), moved.end(), unheard), moved.end());
   status.set_state(api::Migration::UNCONFIRMED);
-  status.set_waits_for(api::Migration::OPERATOR);
+  status.set_waits_for(api::Migration::REVIVAL);
   status.set_reason(
       fmt::format("{1} has not said whether it runs the VMs, so {0} keeps their copies in "
                   "quarantine until it does, or until you revive them",
@@ -105,8 +105,8 @@ Recovered recover_status(Host& host, const records::Migration& record,
   for (const auto& vm : copies) {
     if (holding_of(*vm) == protocol::Holding::kQuarantined) status.add_quarantined_vms(vm->name());
   }
-  if (!settlement.holds_copies() && !absl::IsUnavailable(entry.status())) {
-    Account account = entry.ok() ? entry->account : Account{api::Migration::ABORTED};
+  if (!settlement.holds_copies() && entry.ok()) {
+    Account account = entry->account;
     owes_word = account.awaits_source;
     // A word that came over the link may be missing from etcd.
     if (unheard_end) {
@@ -116,7 +116,7 @@ Recovered recover_status(Host& host, const records::Migration& record,
     }
     if (account.state && !at_end(commit))
       status.set_reason(settlement.rules().state().facts.trouble->reason);
-    if (entry.ok() && entry->ending) {
+    if (entry->ending) {
       if (account.state == api::Migration::REFUSED) status.set_reason(entry->ending->reason());
       // It has ended before. Only the destination's word makes good a VM that was in quarantine.
       for (const std::string& vm : entry->ending->committed_vms()) {
@@ -126,8 +126,7 @@ Recovered recover_status(Host& host, const records::Migration& record,
           status.add_resolved_vms(vm);
       }
     } else {
-      if (entry.ok() && !entry->open)
-        *status.mutable_resolved_vms() = entry->record.status().resolved_vms();
+      if (!entry->open) *status.mutable_resolved_vms() = entry->record.status().resolved_vms();
       departures.apply_to(account, status);
     }
     // A word that comes after a revival moves nothing, so this host still runs the VM.
@@ -137,12 +136,6 @@ Recovered recover_status(Host& host, const records::Migration& record,
         status.add_resolved_vms(vm.name());
     }
     account.apply_to(status);
-    if (!entry.ok() && !copies.empty()) {
-      status.set_reason(fmt::format(
-          "etcd has forgotten the migration, and {} may have taken the VMs over; see `caravan vm "
-          "list`, and then revive or discard the copies in quarantine",
-          status.destination()));
-    }
     std::vector<std::string> lost = account.at_risk;
     std::erase_if(lost, [&](const std::string& vm)
                             REQUIRES(host_lock) { return host.hypervisor.find(vm) != nullptr; });
@@ -152,7 +145,7 @@ Recovered recover_status(Host& host, const records::Migration& record,
     if (is_final(status) && !account.at_risk.empty() &&
         std::ssize(copies) > status.quarantined_vms_size())
       status.set_state(api::Migration::UNCONFIRMED);
-    if (entry.ok() && !entry->ending && awaits_word(account, status) &&
+    if (!entry->ending && awaits_word(account, status) &&
         std::ssize(copies) == status.quarantined_vms_size())
       leave_unconfirmed(status);
   }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
 #include <future>
 #include <system_error>
 #include <thread>
@@ -119,6 +120,23 @@ api::Migration current_status(const Client& client, const MigrationEntry& entry)
   return recorded;
 }
 
+// A record is closed with copies in quarantine only if etcd had forgotten the migration, and then
+// the source's later agents know nothing of it.
+api::Migration with_quarantine_checked(const Client& client, api::Migration status) {
+  if (status.quarantined_vms().empty()) return status;
+  const AgentClient::Names names(status.quarantined_vms().begin(), status.quarantined_vms().end());
+  const Result<AgentClient> source = client.agent(status.source());
+  const Result<AgentClient::Vms> copies = source.ok() ? source->list_vms(names) : source.status();
+  if (!copies.ok()) return status;
+  status.clear_quarantined_vms();
+  for (const std::string& name : names) {
+    const auto copy = std::ranges::find(*copies, name, &api::Vm::name);
+    const bool kept = copy != copies->end() && copy->state() == api::Vm::UNKNOWN;
+    *(kept ? status.add_quarantined_vms() : status.add_resolved_vms()) = name;
+  }
+  return status;
+}
+
 Result<MigrationEntry> find_migration(Registry& registry, const std::string& id) {
   Result<MigrationEntry> exact = registry.migration(id);
   if (!absl::IsNotFound(exact.status())) return exact;
@@ -133,13 +151,15 @@ Result<std::vector<api::Migration>> list_migrations(const Client& client,
                                                     const MigrationFilter& filter) {
   ASSIGN_OR_RETURN(const auto entries, client.registry().migrations(filter));
   return map_in_parallel(entries, [&](const MigrationEntry& entry) {
-    return entry.open ? current_status(client, entry) : entry.record.status();
+    return entry.open ? current_status(client, entry)
+                      : with_quarantine_checked(client, entry.record.status());
   });
 }
 
 Result<api::Migration> show_migration(const Client& client, const std::string& id) {
   ASSIGN_OR_RETURN(const MigrationEntry entry, find_migration(client.registry(), id));
-  return current_status(client, entry);
+  const api::Migration status = current_status(client, entry);
+  return entry.open ? status : with_quarantine_checked(client, status);
 }
 
 Result<api::Migration> watch_migration(

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "cli/command.h"
+#include "control/client/namesakes.h"
 #include "member/client.h"
 #include "member/health.h"
 #include "registry/etcd_store.h"
@@ -85,6 +86,8 @@ Result<Report> recovery(const Program& program, const Names& to_give_up) {
                 "A recovery is on, and awaits: {}.\nStart their agents. If one is gone for good, "
                 "run `caravan etcd recovery --give-up HOST`.\n",
                 fmt::join(now.awaited, ", "));
+  ASSIGN_OR_RETURN(const std::vector<Namesake> namesakes, find_namesakes(client));
+  for (const Namesake& each : namesakes) warn(each.describe());
   return report;
 }
 

@@ -12,6 +12,7 @@
 #include "cli/table.h"
 #include "cli/views.h"
 #include "control/client/apply.h"
+#include "control/client/namesakes.h"
 #include "control/client/vms.h"
 #include "control/fleet/rule_store.h"
 #include "hypervisor/simulated/scenario/layout.h"
@@ -33,6 +34,7 @@ struct NewVmFlags {
 
 struct DeleteFlags {
   Names names;
+  std::string host;
   bool force = false;
 };
 
@@ -149,13 +151,16 @@ Result<Report> list(const Client& client, const VmFilter& filter) {
   if (whole.ok()) whole = check_confirmed(client.store(), kAim);
   if (!absl::IsFailedPrecondition(whole)) RETURN_IF_ERROR(whole);
   if (!whole.ok()) warn(message_of(whole));
-  ASSIGN_OR_RETURN(const std::vector<api::Vm> vms, list_vms(client, filter));
+  ASSIGN_OR_RETURN(std::vector<api::Vm> vms, list_vms(client, filter));
+  ASSIGN_OR_RETURN(vms, with_namesakes(client, std::move(vms), filter));
   if (std::ranges::any_of(vms, &api::Vm::published))
     tell("As the hosts last published them, so steps may be minutes old; --live asks each host.\n");
   return report_list(vms);
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::vector<Namesake> namesakes, find_namesakes(client, {name}));
+  for (const Namesake& each : namesakes) warn(each.describe());
   return report_one(show_vms(client, {name}));
 }
 
@@ -168,7 +173,8 @@ Result<Report> resume(const Client& client, const Names& names) {
 }
 
 Result<Report> remove(const Client& client, const DeleteFlags& flags) {
-  ASSIGN_OR_RETURN(const Names lingering, delete_vms(client, flags.names, flags.force));
+  ASSIGN_OR_RETURN(const Names lingering,
+                   delete_meant_vms(client, flags.names, flags.force, flags.host));
   Json json{{"deleted", flags.names}};
   std::string text = fmt::format("Deleted {}.\n", count_of(flags.names.size(), "VM"));
   if (!lingering.empty()) {
@@ -347,6 +353,7 @@ void add_vm_commands(Program& program) {
   CLI::App& deletion = add_command(group, "delete", "Delete VMs", "caravan vm delete web-0 web-1");
   DeleteFlags& flags = program.on<DeleteFlags>(deletion, remove);
   add_name(deletion, "vm", "VM", flags.names, "")->required();
+  add_name(deletion, "--host", "host", flags.host, "Where it is, if two VMs have its name");
   // This deletes a VM of a dead host; the gain was not measured. It is off because a host that is
   // only cut off runs the VM until it learns of that. Turn it on if the host will be away for long.
   // See journal/bug-deletion-outlives-its-signer.md.

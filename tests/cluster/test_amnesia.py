@@ -123,7 +123,7 @@ def test_a_guest_whose_name_is_taken_runs_on_until_the_name_is_free(cluster):
     assert GuestClient(first["address"])("SET", 0, "still here")
     assert cluster.vms()["twin"]["pid"] == second["pid"]
 
-    cluster.cli("vm", "delete", "twin")
+    cluster.cli("vm", "delete", "twin", "--host", "b")
     wait_until(cluster.vms, "the first to be recorded")
     assert processes(cluster) == {"twin": ("a", "running", first["pid"])}
     cluster.assert_no_leaks()

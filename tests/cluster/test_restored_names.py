@@ -1,7 +1,7 @@
 """A restore brings back the record of a deleted VM, whose name has gone to another since."""
 
 import pytest
-from harness import GuestClient
+from harness import FAILED, GuestClient, wait_until
 from test_amnesia import create, drain_until_leave, start_agents
 
 
@@ -22,3 +22,28 @@ def test_that_record_does_not_keep_its_successor_in_quarantine(cluster, chosen):
     cluster.cli("vm", "revive", "v", "--host", chosen)
     assert cluster.placement() == {(chosen, "running")}
     assert GuestClient(cluster.vms()["v"]["address"])("GET", 0).startswith(b"kept")
+
+
+@pytest.mark.parametrize("doomed, spared", ["ab", "ba"])
+def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, doomed, spared):
+    a, _ = cluster.add_hosts("a", "b")
+    pids = {"a": create(cluster, "v", "a")["pid"]}
+    snapshot = cluster.snapshot()
+    a.kill_agent()
+    cluster.cli("vm", "delete", "v", "--force")
+    pids["b"] = create(cluster, "v", "b", template="other")["pid"]
+    cluster.restore(snapshot)
+    a.start()
+    cluster.await_recovery()
+
+    def listed(*flags):
+        return {vm["host"]: vm["pid"] for vm in cluster.cli("vm", "list", *flags)}
+
+    assert listed() == pids and listed("--host", "b") == {"b": pids["b"]}
+    assert all("two VMs" in vm["note"] for vm in cluster.cli("vm", "list"))
+    assert "two VMs" in cluster.cli.run("etcd", "recovery").stderr
+    assert "--host" in cluster.cli.error("vm", "delete", "v", "--force", expect=FAILED)
+    cluster.cli("vm", "delete", "v", "--host", doomed)
+    wait_until(lambda: listed() == {spared: pids[spared]}, "the other to have the name")
+    assert "not on" in cluster.cli.error("vm", "delete", "v", "--host", doomed)
+    cluster.assert_no_leaks()

@@ -86,6 +86,8 @@ TEST_F(Revival, IsAdvisedAtOnceToWhoeverDumpsTheVm) {
   });
   ASSERT_TRUE(world.await([&] { return dumped->has_value(); }, 1s, 1ms));
   EXPECT_THAT(message_of(**dumped), testing::HasSubstr("caravan vm revive"));
+  must(revive(destination, vms[0]));
+  source.restart();
 }
 
 }  // namespace

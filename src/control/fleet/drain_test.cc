@@ -55,7 +55,8 @@ class UnreliableAgent final : public api::Agent::Service {
     vm.set_migration("m1");
     return {};
   }
-  grpc::Status CheckEmpty(grpc::ServerContext*, const api::Empty*, api::Emptiness* said) override {
+  grpc::Status CheckEmpty(grpc::ServerContext*, const api::EmptinessCheck*,
+                          api::Emptiness* said) override {
     said->set_host(host_);
     if (questions_ > 0) said->add_vms("vm0");
     said->set_empty(said->vms().empty());

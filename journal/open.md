@@ -7,54 +7,36 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
-1. **`examples/drain.py` says that a host may be switched off under a cordon that a roll will lift.** The registry does not tell an agent whose its cordon is: `example-drain-exits-0-under-a-rolls-cordon`.
 1. **An `operator.toml` in a folder that the user cannot enter is passed over,** as in 0.1.0, since to refuse shut out users with another's `HOME`. It has no test.
-1. **A repeated `--etcd` or `--certs` takes the last value,** where other repeats are refused. It has no test.
-1. **A host that gets a new name and a new state folder at once counts as a second host,** so its drain ignores the older VMs. It has no test.
-1. **A reinstalled host's drain fails for a template that it lacks,** if the other copies were deleted one by one with `--force`. Pruning with `--force`, or deleting it there too, ends that. It has no test.
-1. **After a restore that forgets a forced revival, the current copy yields to the stale one,** if that one's host reaches the registry first: `comparison-stops-the-current-copy-after-a-restore`.
-1. **A damaged member is believed while the third is empty or down.** As leader it copies itself to the empty one, and the two outvote the sound one: `damaged-leader-outvotes-the-sound-member`. One unanswered comparison ends its dispute: `disputed-member-serves-after-one-silence`.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). It has no test.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). It has no test.
 1. **`--store-file` empties a foreign file that begins with zeros and has exactly the new store's size,** since 0.1.0 left no mark. Without extended attributes, any store's size will do. It has no test.
-1. **Members that all start with old or empty disks answer from those,** if every host that knows better is silent for the 3 s of the roll call ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)): `KnownDefect.MembersWithOldDisksAwaitAHostThatMissedTheRollCall`.
+1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
+1. **A stray member that was restored from a snapshot is followed while all the others are silent.** It has no test.
+1. **A host that gets a new name, state folder and address at once counts as a second host,** so its drain ignores the older VMs. For VMs that an earlier build started, the name and the folder are enough. It has no test.
+1. **While a host's agent is stopped, a clone can get its name,** if NAT hides the host's address or it last registered with an earlier build ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). It has no test.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
-1. **A listed member that is reinstalled with only itself in `--members` answers commands as an empty fleet.** A command does not ask whose cluster has answered: `stray-etcd-member-answers-for-the-fleet`. In 0.1.0 agents stayed with such a member too, which was not checked again.
 1. **While a VM's process is stopped, a long pipeline that is given up on an older connection can land on a write that follows within some 40 ms, if that write's client has stopped sending.** See [the entry](bug-late-tail-of-a-pipeline.md): `Process.KnownDefectNorSuchAOneThatWasAcceptedBeforeAFreeze`.
 1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). It has no test.
 1. **VMs that 0.1.0 started keep its bugs of order until they move,** since their processes run its program. It has no test.
-1. **While a host's agent is stopped, a clone with its address on another network gets its name.** It looks like the host after a power cut ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)): `test_a_clone_with_the_same_address_leaves_the_name_to_a_stopped_agent`.
 
 ### A revocation or a role does not hold
 
-1. **A revocation in an older copy of the authority's folder goes by what that copy knows.** Without the registry it misses a name's newest certificate: `revocation-in-an-older-copy-misses-the-newest-certificate`. It neither asks nor names a host that has got a new key: `older-copy-of-the-folder-hides-a-host-from-a-revocation`.
-1. **A viewer's `vm pagemap` ends an operator's dry run of over 10 s,** since it goes through `after_dry_runs`: `viewer-ends-an-operators-dry-run`.
-1. **`TakeRevocations` records no event:** `revocation-through-the-api-leaves-no-event`.
+1. **After a restore, a lying host that was once offered a VM can have the true copy put in quarantine.** So it can on a host that lacks the registry. It says the same as a host that got the VM by a forced revival: `test_nor_can_it_stop_a_vm_whose_uid_it_knows_after_a_restore`. A signed permit that travels with the VM might mend it, and has not been tried.
+1. **Without the registry, a revocation in an old copy of the folder misses a key that a fast clock has dated after it.** It exits with 1. Its repeat with the registry covers the key, but `certs publish` does not: `RevocationsTest.KnownDefectNorDoesOneWithoutIt`.
+1. **A host that lies as it rejoins can have a made-up host awaited,** since the registry believes the neighbours in its memo. `etcd recovery --give-up` ends that: `KnownDefect.AHostThatLiesAsItRejoinsHasNoMadeUpHostAwaited`.
 
-### An order acts twice, late, or against what was said
+### An order acts late, or against what was said
 
-1. **An order whose reply is lost is written again,** and can undo a later one, because the repeat is taken for a lost race: `one-label-or-rule-order-takes-effect-twice`, `one-fleet-retry-runs-the-hook-twice`.
-1. **An order that fails for the registry's silence does not say that it may have acted:** `failed-uncordon-takes-effect`. Nothing finishes such a revival, so its VM runs nowhere: `failed-revival-stops-the-running-vm`.
-1. **A VM that is deleted by force serves on while its migration is paused,** if the command cannot reach the source. Nothing ends that migration: `deleted-vm-serves-on-while-it-migrates`.
 1. **A cancelled roll's drain commits** if its source stands still for some seconds: `cancelled-rolls-drain-commits-afterwards`. It also does if nobody reads the runner's output, and `fleet cancel` then hangs: `unread-runner-log-defeats-fleet-cancel`.
 1. **`fleet cancel` aborts every open migration from the host,** an operator's own included: `fleet-cancel-aborts-anothers-migration`.
-1. **A pause that was cancelled during a dry run lands after a later resume,** since `after_dry_runs` goes on trying it: `cancelled-pause-lands-after-a-confirmed-resume`.
-1. **A restore puts a running VM in quarantine,** if the snapshot has the record that `host delete --force` made up for it. `vm revive` runs it again: `restored-record-of-a-host-deletion-hides-a-running-vm`.
-1. **A state folder from a backup brings a deleted template back:** `old-state-folder-brings-a-deleted-template-back`.
+1. **The start of a migration has no order's number,** so one that exited with 5 can still arrive late ([orders.md](orders.md)). It has no test.
+1. **An agent that dies while a revival's answer is lost forgets the revival,** and the command must be repeated ([bug-failed-revival.md](bug-failed-revival.md)). It has no test.
 
 ### A report is untrue
 
-1. **A drain's `lost_vms` names VMs that are not lost.** It keeps unknown ones that have a migration: `drain-calls-revivable-vms-lost`. It reads the registry before it asks the agent: `drain-calls-a-vm-lost-that-another-has-just-moved`.
-1. **`host delete --force` counts every copy in quarantine as a loss,** even of a VM that runs elsewhere: `host-delete-calls-a-running-vm-lost`.
-1. **A restore during a later round of `--commit each` drops the VMs that had moved from `committed_vms`:** `Restore.InALaterRoundLeavesTheVmsThatHadMovedInTheReport`.
-1. **A host's older report can land last,** so that `vm list --published` calls a running VM paused: `late-write-lists-a-running-vm-as-paused`.
-1. **A VM that no host has stays `unknown`** while another of its group is in quarantine: `vm-with-no-copy-stays-unknown-beside-a-quarantine`.
-1. **A cordoned host is `ready` on its own page and in `GetHost`,** which never sets the state: `cordoned-host-is-ready-on-its-own-page`.
-1. **An agent that restarts without the registry has no metrics:** `agent-that-restarts-without-etcd-has-no-metrics`.
-1. **VMs whose lease has ended are counted as running on loan:** `stopped-vms-are-counted-as-running-on-loan`.
-1. **A figure or an error is kept for many times as long as it took,** with no limit: `short-freeze-keeps-the-metrics-stale-for-minutes`, `events-page-blames-etcd-long-after-it-is-back`.
-1. **A refused `vm create` counts the refused VM in what the host uses:** `half-empty-host-says-that-it-is-full`.
-1. **A slow upload of a template is taken for a dead agent,** because the ping waits behind it: `slow-upload-is-taken-for-a-dead-agent`.
+1. **An agent that waits to stop is listed as `ready`,** so a plain drain can choose it and be refused. Nothing tells placement. It has no test.
+1. **Of two VMs that run under one name after a restore, the page shows only the recorded one.** It has no test.
 
 ### A roll loses track
 
@@ -69,23 +51,10 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **`fleet retry` upsets a roll's counts.** The host no longer counts as unavailable: `retried-host-stops-counting`. The resume forgives no failure: `resume-after-a-retry-halts-at-once`.
 1. **`fleet retry` searches only each site's latest roll:** `fleet-retry-misses-the-roll-of-its-host`.
 
-### A command hangs, or an agent ends or cannot start
+### An agent ends
 
-1. **One failed system call is fatal.** It ends the agent, keeps its unit from starting it, closes its HTTP port, or aborts a command:
-   `refused-epoll-watch-aborts-the-agent`, `read-error-at-start-keeps-the-agent-down`, `one-accept-error-closes-the-http-port`, `command-aborts-in-a-deleted-folder`.
-1. **With `--store-file`, the stopped process of a drained VM keeps every new agent out,** since it holds the file: `stopped-process-of-a-drained-vm-keeps-every-agent-out`.
-1. **An agent that started on an empty registry can take itself for replaced at a restore,** and exit. Its unit starts another: `KnownDefect.AnAgentThatStartedOnAnEmptyRegistryOutlivesARestore`.
-1. **`vm create` waits for a new process that is stopped,** for over 50 s: `stuck-creation-hangs-its-command`.
-1. **`vm dump` waits a minute for a VM in quarantine,** as if that were a brief stop: `dump-of-a-quarantined-vm-hangs`.
-1. **Agents join late after the registry's name has come back to DNS,** since gRPC's resolver has its own back-off: `agent-sleeps-on-after-dns-returns`.
-1. **One damaged rule stops `rule list`.** The code still reads so. It has no test, since its script wrote to etcd directly.
-
-### Work on certificates shuts their owners out
-
-1. **`certs issue` writes the key first,** so on a full disk it destroys the working one: `failed-certs-issue-destroys-the-working-key`.
-1. **`certs renew` chooses its certificates before it takes the folder's lock:** `renewal-overwrites-a-certificate-that-was-just-issued`.
-1. **An agent takes a renewal that is not yet valid,** and keeps it since it ends last: `renewal-from-a-fast-clock-shuts-a-host-out`.
-1. **A list of revocations of over 1 MiB is written whole, and read cut short:** `long-revocation-list-ruins-the-authoritys-folder`.
+1. **gRPC aborts an agent or a member as it starts, if the kernel refuses its first epoll or eventfd.** The unit starts another. `FATAL_AT_THE_START` in `test_refusal_sweep.py` lists those calls.
+1. **An agent of 0.1.0 can abort inside gRPC when the upgrade stops the bare etcds.** An independent check saw that in 7 of 27 runs, each after a `certs renew`. Its VMs should run on, as after any crash. The cause was not traced, and it has no test. Today's programs outlived 24 such stops.
 
 ### A drain ends that should go on
 
@@ -100,16 +69,13 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
    ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
 
-### A client is stranded or held up
-
-
 ### A VM is silent for too long, or a group is parted
+
+[Work that has not landed](unlanded-work.md) mends the cut pipeline and both defects of deep queues.
 
 1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
    ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
 1. **redis-py's asyncio `RedisCluster` fails its first command after each move.** See [the entry](bug-cluster-clients-miss-a-move.md): `test_asyncios_cluster_client_follows_each_move`, `asyncio-clients-with-equal-requests-fail-at-a-move`.
-1. **Under a planner that answers at random, a slow guest stands still for 5.02 s,** where P10 allows 5. It was lent again 0.3 s after it had come home. The cause was not traced further: seed 1000 of `Simulation.APlannerCanCostOnlyTime`.
-1. **A host that lies as it rejoins can have a made-up host awaited,** since the registry believes the neighbours in its memo. `etcd recovery --give-up` ends that: seed 7838 of `Simulation.EveryPromiseHolds`.
 1. **On a link of 30 ms, the worst stall can pass the 90 ms that its test allows,** as it does in 0.1.0 with other seeds ([suite.md](suite.md)): `Outcome.IsWithinItsLimits/LumenfieldOnALongLink`.
 1. **A recall cuts short a pipeline whose requests come one by one, or one that goes on for 5 s.** Release 0.1.0 does not. See [the entry](bug-recall-closes-a-pipeline.md): `Order.KnownDefectAPipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd`.
 1. **After eight minutes in doubt, an old address does not answer `MOVED` after the commit.** The news of a commit does not say how old it is, so to renew the redirection on it could name another VM's address
@@ -135,16 +101,14 @@ Each had a script that failed on 0.1.0 and now passes. A change can make a timed
 - After 8 s without the registry, a standby took a roll from its live runner.
 - A roll's dry run never ended on a machine that lacked the time zone of its window.
 - `drain --split` parted a VM from its clone, though a split that kept them together fitted.
-- With `--store-file`, a full disk hid free frames, and an agent could not restart straight after its drain.
-- A new agent could not adopt 220 VMs under the limit of open files that the old one had.
 - Two hosts whose clocks were 40 days ahead erased the fleet's events.
-- An unreadable list of revocations was taken as empty, with no warning.
-- After a restore, a deleted namesake blocked a revival. The revival is still refused at first, but the plain `vm delete` that it asks for now works.
 
 ## Seen before, and not since
 
 Seeds take other paths with every change. The seeds named here no longer fail, which does not show that their causes have gone. None showed a lost copy.
 
+- At 469a55b7, seed 1000 with `--random-planner` found a guest that took no step for 5.02 s more than its pace asks. It had been free to run for 0.31 s between two loans, a little less than its steps are apart, and was then stopped for 4.8 s. So the judge may have been at fault. It has no scripted test.
+- On the [branch that keeps clients on the source](unlanded-work.md), seeds 11533 and 20057 saw a lying host's `record_events` change or erase an event. That code is the same here, and we did not trace it.
 - At b284c63, five seeds of a million failed. In 300020378 the judge took a true word for false. In 300781858 a guest without a loan stayed stopped for over 5 s on a source that had neither a link nor etcd, and that seemed to be rightly in doubt.
   In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice. An independent check traced all five, and found no bug of the system left among them.
 - Just before ebef43e, 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 reported too short a stall, which has been [timed anew](bug-stall-figure.md) since. In 400091605 a guest that was paused as its host froze was not as the operator was told.
@@ -154,6 +118,15 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
 Seeds 940232673, 940236586, 940349862, 940353703 and 940352676 failed on P10 or `stall_ms` in 0.1.0, which we took for the judge's errors ([checks.md](checks.md)). They were not run again.
 
 Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. The likeliest cause was [a thousand VMs of another cluster](bug-agent-slow-beside-a-namesake.md), and [a stuck process](bug-agent-waited-for-a-stranger.md) could do it too. Both have been mended, but we have not repeated the freeze.
+
+Independent checks saw these once, or read them in the code, and had no time for them.
+
+- Listings use plain reads, which may be stale after a member was paused.
+- Just after a restore a name can be `lost` before it passes to a live VM, and an operator may delete that one in between.
+- `host delete` judges copies by name, so a namesake could hide a last copy.
+- With its database missing and its log damaged, `snapshot --data-dir` saved 28 of 60 rules and exited with 0. One damaged sector passed both a snapshot and its restore. Both were seen before the mends to snapshots.
+- `vm pagemap -o json` prints raw bytes. `PauseVms` with uids and no names pauses nothing. The JSON of `drain --split` has no `quarantined_vms` at its top.
+- A distant operator's `fleet cancel` may starve beside a busy runner.
 
 These are leads from reading 0.1.0. Nobody has reproduced them, or checked them against the registry.
 
@@ -168,15 +141,12 @@ These were noted while the registry was built. They have no tests, and were not 
 
 - If the agents of 10,000 hosts restart at once while a member is dead, they overload the registry for over a minute and a half. With 1,000 drains at once, live hosts may be called `unreachable` ([ten-thousand-hosts.md](ten-thousand-hosts.md)).
 - A host that dies together with the member that hears it is given up after 8 to 10 s, and not 5.
-- After the members have started empty, `drain --to` says that a host does not exist until it has rejoined.
 - Operators' transactions carry no generation. A host's certificate that is unused in a generation can begin one recovery.
 - A host can reserve the free ports of any address that it registers as its own, and can fill etcd in some hours.
 - Nothing stops a bare etcd that somebody starts on a member's folder after the upgrade, and any certificate can write through it.
 - `snapshot --data-dir` needs room for a copy, and by reading stops without a warning at a damaged record of the log's last file.
-- The entries of a host's first memo, and of new folders for certificates and a member's data, are not synced ([reading-the-manuals.md](reading-the-manuals.md)).
 - A host that misses a `template pick` lists its old bytes as held until it next uses the name.
 - A host's call of over 2 MiB is refused with a reason that is not the cause. No agent has been seen to send one.
-- The tombstone of a VM that died with its host stays for good, and each new agent tells `vm-lost` again until the VM is deleted.
 - Frames that checkpoints bring home lie outside their VM's extent, so a VM that returns from a loan needs more page tables.
 - `template prune --force` reads every VM from etcd, and `migration list` every claim. A drain makes about 14 serial round trips to the registry, where the goal is 8.
 
@@ -201,6 +171,10 @@ These are how Caravan is, and could be better.
 
 - A restore undoes the rules, labels, cordons, deletions and reserved ports that came after its snapshot. It is announced as a recovery, and [the guide](../docs/etcd.md#after-etcd-has-lost-data) says what to repeat.
 - `host delete` cannot name a copy that a host put in quarantine while it was cut off, if it never reaches the registry again.
+- A repeated `--etcd` or `--certs` takes the last value, as in 0.1.0, so that a wrapper's can be overridden.
+- A state folder from a backup brings a deleted template back, as the promises allow.
+- A reinstalled host's drain fails for a template that it lacks, if the other copies were deleted one by one with `--force`. It may be the last copy on a disk that is not mounted, and the drain names the command that ends this.
+- The tombstone of a VM that died with its host stays for good, since a replaced machine needs it if it returns.
 - Packages of two commits between releases have one version, so `apt-get install` may take the later one for installed.
 
 ### Rolls and rules
@@ -226,7 +200,7 @@ These are how Caravan is, and could be better.
 
 - An operator can flood an agent's API, and whoever has a certificate can keep it busy ([bug-exhaustion.md](bug-exhaustion.md#what-is-left)). That delays commands and harms no VM, and an operator could as well delete every VM.
 - etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands. Neither is promised.
-- The list of revocations and the folder `issued/` never shrink.
+- The list of revocations and the folder `issued/` never shrink. The list has room for about 18,000 revocations, repeats included, and the command then refuses.
 - A revoked person's `events --follow` keeps trying, since etcd's refusal looks like that of somebody who has not been admitted yet. It is shown nothing more.
 - A host whose certificate has expired needs its files copied by hand. An agent never takes a renewal that ends sooner than its certificate, so a ten-year one from f70948f is replaced only by issuing a new key. An expired certificate must prove nothing, and an older renewal must not be put back.
 - An agent that crashes loses the events that it had not yet got to etcd. A migration whose two agents both die has no event for its end, and nobody records that a host has become unreachable. [The guide](../docs/monitoring.md#who-did-what) says that an event can be missing, and the migration's record has its end.

@@ -113,6 +113,10 @@ void Standstill::patrol() {
   for (const Move& move : world_.oracle.moves()) {
     // An agent that takes over has the deadlines of P4.
     if (move.ending || move.started_by->process().dead) continue;
+    // A restore has ended it with a quarantine, and only its report waits for the recovery.
+    if (world_.etcd.restored() && awaits_operator(move.outbounds().at(0)->status()) &&
+        !world_.etcd.truth().migration(move.id).ok())
+      continue;
     Watch& watch = watches_[move.id];
     watch.guests.resize(move.members.size(), {.ran_at = patrolled_at_});
     for (size_t i = 0; i < move.members.size(); ++i) {

@@ -36,6 +36,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### A report is untrue
 
 1. **An agent that waits to stop is listed as `ready`,** so a plain drain can choose it and be refused. Nothing tells placement. It has no test.
+1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. It has no test.
 1. **Of two VMs that run under one name after a restore, the page shows only the recorded one.** It has no test.
 
 ### A roll loses track
@@ -54,6 +55,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### An agent ends
 
 1. **gRPC aborts an agent or a member as it starts, if the kernel refuses its first epoll or eventfd.** The unit starts another. `FATAL_AT_THE_START` in `test_refusal_sweep.py` lists those calls.
+1. **One injected `ENOBUFS` from `sendmsg` kept a starting member from serving for 60 s.** It was seen once and not traced. It has no test, since the sweep injects `ENOMEM` there.
 1. **An agent of 0.1.0 can abort inside gRPC when the upgrade stops the bare etcds.** An independent check saw that in 7 of 27 runs, each after a `certs renew`. Its VMs should run on, as after any crash. The cause was not traced, and it has no test. Today's programs outlived 24 such stops.
 
 ### A drain ends that should go on
@@ -108,7 +110,6 @@ Each had a script that failed on 0.1.0 and now passes. A change can make a timed
 Seeds take other paths with every change. The seeds named here no longer fail, which does not show that their causes have gone. None showed a lost copy.
 
 - At 469a55b7, seed 1000 with `--random-planner` found a guest that took no step for 5.02 s more than its pace asks. It had been free to run for 0.31 s between two loans, a little less than its steps are apart, and was then stopped for 4.8 s. So the judge may have been at fault. It has no scripted test.
-- On the [branch that keeps clients on the source](unlanded-work.md), seeds 11533 and 20057 saw a lying host's `record_events` change or erase an event. That code is the same here, and we did not trace it.
 - At b284c63, five seeds of a million failed. In 300020378 the judge took a true word for false. In 300781858 a guest without a loan stayed stopped for over 5 s on a source that had neither a link nor etcd, and that seemed to be rightly in doubt.
   In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice. An independent check traced all five, and found no bug of the system left among them.
 - Just before ebef43e, 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 reported too short a stall, which has been [timed anew](bug-stall-figure.md) since. In 400091605 a guest that was paused as its host froze was not as the operator was told.
@@ -247,6 +248,9 @@ These were measured before the fixes that followed 411e67d.
 
 ## Gaps in the tests
 
+- CI's sweep fails four kinds of system call. The wide one, `CARAVAN_SWEEP`, had 27 failures in 550 cases and has not been run since their mends. It leaves out `fcntl`, and reads and writes of a running service.
+- The sweep of lost replies covers orders to the registry, and not those to agents.
+- K100's tests are still looser than in 0.1.0 ([unlanded-work.md](unlanded-work.md)).
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
 - The event `Forgotten` is not in the exploration.

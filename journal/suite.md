@@ -108,3 +108,7 @@ These changed between fdb27b37 and 469a55b7.
 | Pipelines across a recall, and asyncio's cluster client | Two tests that passed are now expected to fail. Both are in [open.md](open.md). |
 
 The tests that the registry replaced, such as those of forged records and second copies, were not compared with their successors. Nor were those of the page, the package or certificates.
+
+## The simulator's restore lost revisions
+
+Seed 1148 with `--random-planner` said that a lying host had erased an event. The simulator restored a snapshot key by key, so the revision could end below the snapshot's, which a real restore keeps. Events then had keys from the future, and the next writer cleared them as forged. The simulated restore now reaches the snapshot's revision. The judge is unchanged, and the seed makes the same call and passes.

@@ -31,6 +31,11 @@ void Etcd::restore(const Snapshot& snapshot, const std::vector<std::string>& hos
     if (entry.lease == LeaseId::kNone)
       CHECK(store_->transact({.writes = {{key, entry.value}}}).ok());
   }
+  // A real restore keeps the snapshot's revision. Below that, its events would pass for forged.
+  while (read("/").revision < snapshot.revision) {
+    for (const Write& filler : {Write{"/filler", ""}, Write::erase("/filler")})
+      CHECK(store_->transact({.writes = {filler}}).ok());
+  }
   open();
   members_.restart_all();
   CHECK(await_hosts(*store_, read_recovery(*store_)->id(), hosts).ok());

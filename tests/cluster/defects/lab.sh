@@ -103,28 +103,6 @@ places() { "$C" vm list -o json | field '" ".join(v["name"] + "@" + v["host"] + 
 
 oneline() { tr -s '\n ' ' ' <"$1" | head -c "${2:-200}"; }
 
-inject() { # PID STRACE-FLAGS...; nothing is injected under --control
-  tracer=
-  $trigger || return 0
-  strace -f -o "$D/trace" -p "$@" 2>"$D/trace.err" &
-  tracer=$!
-  retry 10 "grep -q attached '$D/trace.err'" || stop 2 "strace cannot attach: $(cat "$D/trace.err")"
-}
-
-injected() { # Waits for the fault, and then leaves the process alone.
-  $trigger || return 0
-  retry 20 "grep -q INJECTED '$D/trace'" || stop 2 "the fault did not strike"
-  kill "$tracer" 2>/dev/null
-  wait "$tracer" 2>/dev/null
-  return 0
-}
-
-gated_agent() { # As agent, but it begins only at `touch go`
-  rm -f go
-  ip netns exec "$1" bash -c 'until [ -e go ]; do sleep .05; done; exec "$@"' - \
-    "$C" agent --name "$1" --listen "$2":7400 --memory "$3" --state-dir "$D/$1" --label site=x "${@:4}" &>>"$1".log &
-}
-
 end() {
   kill -KILL "$1"
   wait "$1" 2>/dev/null

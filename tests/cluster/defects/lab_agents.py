@@ -34,15 +34,5 @@ def serves(lab, host, within=20):
     )
 
 
-def last_log(lab, host):
-    return (
-        (lab.dir / f"{host}.log")
-        .read_text()
-        .strip()
-        .splitlines()[-1]
-        .replace(str(lab.dir), "")[-160:]
-    )
-
-
 def said(done):
     return " ".join((done.stderr or done.stdout).decode().split())[-200:]

@@ -11,3 +11,5 @@
 **What it cost.** One flag, and one more read for those commands. The web page still shows only the VM that is on record.
 
 **The test.** `test_if_both_run_then_both_are_listed_and_either_can_be_deleted`.
+
+An independent check of this fix found that a silent host was taken to lack its namesake, so `vm delete` ended the other VM unasked. Such a VM is now listed as `unknown`, and the same test shows it.

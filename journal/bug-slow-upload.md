@@ -11,3 +11,5 @@ An independent check of 0.1.0 found it.
 Our first attempt turned keepalive off altogether, and hung: gRPC does not end a write that waits for its socket when the call is cancelled. So TCP gives up after 15 s.
 
 **Test.** `test_a_slow_upload_is_not_taken_for_a_dead_agent` and `test_an_upload_ends_when_its_agent_freezes`.
+
+With a channel of its own, an upload to a frozen agent ended with a bare "Broken pipe" in 4 of 20 runs of `test_an_upload_ends_when_its_agent_freezes`. The client had asked its other channel whether the connection was broken. It now asks the upload's.

@@ -35,6 +35,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
+1. **After a restore and `--give-up` of its destination, a move that committed stays `aborted`,** and `migration cancel` exits with 0 while the VM runs there. A host that was given up counts as having reported: `given-up-destination-makes-a-move-aborted`.
+1. **A forgotten migration's last copy that dies in a reboot is put in `resolved_vms`,** as any absent copy is: `report-calls-a-lost-copy-resolved`.
 1. **An agent that waits to stop is listed as `ready`,** so a plain drain can choose it and be refused. Nothing tells placement. It has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. It has no test.
 1. **Of two VMs that run under one name after a restore, the page shows only the recorded one.** It has no test.
@@ -52,8 +54,11 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **`fleet retry` upsets a roll's counts.** The host no longer counts as unavailable: `retried-host-stops-counting`. The resume forgives no failure: `resume-after-a-retry-halts-at-once`.
 1. **`fleet retry` searches only each site's latest roll:** `fleet-retry-misses-the-roll-of-its-host`.
 
-### An agent ends
+### A command hangs or fails, or an agent ends
 
+1. **A hung sync of a large template holds `vm create` for up to an hour,** since one sync is allowed 8 s for each MB: `hung-sync-of-a-larger-template-holds-a-creation`. Syncing in slices should mend it.
+1. **An old copy of the authority's folder can issue a key that is revoked already,** if it revokes and issues in an outage after another copy has revoked that name. A revocation closes a block of generations, so as to trust no clock: `closed-block-shuts-out-a-later-key`. That worked at 469a55b7, where a revocation could miss a key.
+1. **`etcd snapshot` fails just after the leader has died,** since it asks the members only once: `snapshot-fails-while-a-leader-is-elected`.
 1. **gRPC aborts an agent or a member as it starts, if the kernel refuses its first epoll or eventfd.** The unit starts another. `FATAL_AT_THE_START` in `test_refusal_sweep.py` lists those calls.
 1. **One injected `ENOBUFS` from `sendmsg` kept a starting member from serving for 60 s.** It was seen once and not traced. It has no test, since the sweep injects `ENOMEM` there.
 1. **An agent of 0.1.0 can abort inside gRPC when the upgrade stops the bare etcds.** An independent check saw that in 7 of 27 runs, each after a `certs renew`. Its VMs should run on, as after any crash. The cause was not traced, and it has no test. Today's programs outlived 24 such stops.
@@ -250,6 +255,7 @@ These were measured before the fixes that followed 411e67d.
 
 - CI's sweep fails four kinds of system call. The wide one, `CARAVAN_SWEEP`, had 27 failures in 550 cases and has not been run since their mends. It leaves out `fcntl`, and reads and writes of a running service.
 - The sweep of lost replies covers orders to the registry, and not those to agents.
+- The simulator's judge of standstills stops watching a whole migration once a restore has left some of it in quarantine. It should excuse only those VMs.
 - K100's tests are still looser than in 0.1.0 ([unlanded-work.md](unlanded-work.md)).
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.

@@ -43,6 +43,10 @@ def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, doo
     assert all("two VMs" in vm["note"] for vm in cluster.cli("vm", "list"))
     assert "two VMs" in cluster.cli.run("etcd", "recovery").stderr
     assert "--host" in cluster.cli.error("vm", "delete", "v", "--force", expect=FAILED)
+    cluster.hosts["b"].kill_agent()
+    assert listed().keys() == pids.keys()
+    assert "--host" in cluster.cli.error("vm", "delete", "v", expect=FAILED)
+    cluster.hosts["b"].start()
     cluster.cli("vm", "delete", "v", "--host", doomed)
     wait_until(lambda: listed() == {spared: pids[spared]}, "the other to have the name")
     assert "not on" in cluster.cli.error("vm", "delete", "v", "--host", doomed)

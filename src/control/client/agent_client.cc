@@ -313,8 +313,10 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
                                                    const PageSource& pages, uint64_t id) const {
   api::Template reply;
   Status read;
+  AgentClient carrier = *this;  // Only the call's own channel tells whether it has broken.
+  if (pages) carrier.channel_ = channel_for_upload(security_, host_, address_);
   const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
-    Stub stub(pages ? channel_for_upload(security_, host_, address_) : channel_);
+    Stub stub(carrier.channel_);
     const auto writer = stub.CreateTemplate(&context, &reply);
     api::TemplatePiece first;
     *first.mutable_header() = header;
@@ -326,10 +328,10 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
       return writer->Finish();
     });
   };
-  const Status sent =
-      make(call, header.name(),
-           allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
-           Effect::kChange);
+  const Status sent = carrier.stream(
+      call, allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
+      Effect::kChange,
+      [&](const std::stop_token& stop) { return feel_pulse(header.name(), stop); });
   RETURN_IF_ERROR(read);
   RETURN_IF_ERROR(sent);
   return sanitized(std::move(reply));

@@ -40,6 +40,10 @@ Result<std::vector<Namesake>> find_namesakes(const Client& client, const Names& 
     for (const api::Vm& vm : answers.at(host).value_or(AgentClient::Vms())) {
       if (vm.name() == each.recorded.name() && vm.state() != api::Vm::UNKNOWN) each.vm = vm;
     }
+    if (!answers.at(host).ok()) {
+      each.vm.set_name(each.recorded.name());
+      each.vm.set_state(api::Vm::UNKNOWN);
+    }
     each.vm.set_host(host);
   }
   std::erase_if(namesakes, [](const Namesake& each) { return each.vm.name().empty(); });

@@ -19,6 +19,7 @@ TIMED = {
     "deep-queue-breaks-a-lent-vms-requests",
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",
+    "snapshot-fails-while-a-leader-is-elected",
 }
 
 

@@ -78,7 +78,8 @@ std::optional<std::string> Client::take_replies(uint32_t page, Requests& request
       world_.chronicle.violation("{} executes a request behind one that it sent on", copy_->name());
       return std::nullopt;
     }
-    if (copy_->is(Standing::kLent)) world_.chronicle.reach("a lent guest answered a client");
+    on_loan_ = copy_->is(Standing::kLent) && !copy_->may_execute();
+    if (on_loan_) world_.chronicle.reach("a lent guest answered a client");
     Life::Word word = requests.front().value_or(0);
     if (!requests.front()) std::memcpy(&word, &reply->at(kValue.size()), sizeof word);
     requests.pop_front();

@@ -31,6 +31,7 @@ class Client {
   bool pipeline(uint32_t page, std::string_view kinds, Duration patience, Duration gap = {});
   // How often its last call was sent on.
   int redirects() const { return redirects_; }
+  bool answered_on_loan() const { return on_loan_; }  // Its last reply.
 
  private:
   using Requests = std::deque<std::optional<Life::Word>>;  // A read has no word.
@@ -47,6 +48,7 @@ class Client {
   Copy* copy_ = nullptr;
   std::shared_ptr<Socket> socket_;
   int redirects_ = 0;
+  bool on_loan_ = false;
 };
 
 }  // namespace caravan::sim

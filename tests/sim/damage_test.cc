@@ -40,12 +40,11 @@ class Damage : public Stage {
     AWAIT(count(Kind::kLeave) == 1);
   }
 
-  // The request goes unanswered on loan. At most it is sent home, and answered there.
+  // The request goes unanswered on loan. At most it is executed at home.
   void expect_withheld(bool (Client::*request)(uint32_t, Duration), const std::string& vm,
                        Duration patience = kPatience) {
-    Client there(world, vm);
-    ASSERT_TRUE(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
-    EXPECT_FALSE((there.*request)(kPage, patience) && there.redirects() != 1);
+    Client asker = client(vm);
+    EXPECT_FALSE((asker.*request)(kPage, patience) && asker.answered_on_loan());
   }
 
   void expect_abort_naming(const std::string& vm, uint32_t page = kPage) {

@@ -17,11 +17,10 @@ class LateDamage : public Stage {
   void flip(const std::string& vm) {
     copy(vm, destination).arena().write(frame(vm, destination, kPage))[kByte] ^= std::byte{1};
   }
-  // Whether the lent guest answers. It may send the request home instead.
+  // Whether the lent guest answers. The request may be executed at home instead.
   bool answers(bool (Client::*request)(uint32_t, Duration), uint32_t page, Duration patience) {
-    Client there(world, vms[0]);
-    CHECK(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
-    return (there.*request)(page, patience) && there.redirects() != 1;
+    Client asker = client(vms[0]);
+    return (asker.*request)(page, patience) && asker.answered_on_loan();
   }
 
   void expect_abort() {
@@ -135,14 +134,9 @@ TEST_F(RepeatedCheckpoint, DoesNotReleaseAReplyThatWasReadFromADamagedPage) {
   held = every(Kind::kCheckpoints);
   flip(vms[0]);
   ask_in_vain(&Client::read, kPage);
-  const uint64_t applied = copy(vms[0], destination).control().checkpoints_acknowledged;
-  const auto releases = [&](const Crossing& crossing) {
-    const wire::Applied& receipt = crossing.header.applied();
-    return !receipt.checkpoints().empty() || receipt.last().number() > applied;
-  };
-  const int receipts = count(releases);
+  const int receipts = count(Kind::kApplied);
   replace_link();
-  EXPECT_EQ(count(releases), receipts);
+  EXPECT_EQ(count(Kind::kApplied), receipts);
   expect_abort();
 }
 

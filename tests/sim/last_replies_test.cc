@@ -11,11 +11,14 @@ class AcrossTheCommit : public Stage {
  protected:
   // The leave is held up on the wire.
   void SetUp() override {
-    held = every(Kind::kLeave);
     start(vms, Options::POSTCOPY);
+    AWAIT(count(Kind::kReady) == 1);
+    source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+    AWAIT(count(Kind::kDigests) == 1);
+    ASSERT_TRUE(writer.write(1, kPatience) && writer.answered_on_loan());
+    release();
+    held = every(Kind::kLeave);
     AWAIT(count(Kind::kLeave) == 1);
-    ASSERT_TRUE(writer.write(1, kPatience));
-    ASSERT_TRUE(writer.answered_on_loan());
   }
   void hold_in_doubt() {
     cut_etcd(1);

@@ -150,7 +150,7 @@ TEST_F(RepeatedCheckpoint, DoesNotCarryHomeAPageThatWasDamagedAfterItWasFirstSen
 
 TEST_F(RepeatedCheckpoint, DoesNotOverwriteAPageWhoseReceiptAloneWasLost) {
   held = every(Kind::kApplied);
-  ask_in_vain(&Client::write, kPage);
+  ASSERT_TRUE(answers(&Client::write, kPage, 10ms));
   flip(vms[0]);
   replace_link();
   expect_abort();
@@ -158,15 +158,19 @@ TEST_F(RepeatedCheckpoint, DoesNotOverwriteAPageWhoseReceiptAloneWasLost) {
 
 TEST_F(RepeatedCheckpoint, IsAppliedIfItIsSoundWhicheverOfTheEarlierOnesWere) {
   violation_expected = false;
-  held = every(Kind::kApplied);
-  ask_in_vain(&Client::write, kPage);
-  ask_in_vain(&Client::write, kPage + 1);
-  world.scheduler.sleep(10ms);
   int& cuts = world.network.wire(destination.name(), source.name()).cuts;
   ++cuts;
-  for (const uint32_t page : {kPage, kPage + 2, kPage + 2}) ask_in_vain(&Client::write, page);
+  for (const uint32_t page : {kPage, kPage + 1, kPage, kPage + 2, kPage + 2})
+    ask_in_vain(&Client::write, page);
   for (const uint32_t page : {kPage, kPage + 1}) ask_in_vain(&Client::read, page);
+  // The first two are applied, and their receipts are lost.
+  held = [](const Crossing& crossing) {
+    return crossing.header.has_applied() ||
+           (crossing.header.has_checkpoints() &&
+            crossing.header.checkpoints().checkpoints(0).number() > 2);
+  };
   --cuts;
+  AWAIT(count(Kind::kApplied) == 2);
   replace_link();
   EXPECT_TRUE(answers(&Client::write, kPage, 50ms));
   cut_etcd(0);

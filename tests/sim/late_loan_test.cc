@@ -104,6 +104,7 @@ TEST_F(HeldReply, OfAProcessThatStandsStillIsMadeAtHome) {
 }
 
 TEST_F(HeldReply, NeedsNoReceipt) {
+  world.scheduler.sleep(10ms);
   held = every(Kind::kApplied);
   EXPECT_TRUE(writer.write(1, 10ms));
   EXPECT_TRUE(writer.write(1, 1s));

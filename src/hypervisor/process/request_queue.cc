@@ -65,7 +65,6 @@ void ProcessQueue::write_replies(const Excerpt& replies) {
   queue_->executed_by_checkpoint = std::max<uint64_t>(queue_->requests.consumed, replies.consumed);
 }
 
-// In this order, so that the guest never finds a request executed whose reply is not there.
 void ProcessQueue::publish_replies(ClientQueue& queue) {
   queue.replies.written = queue.answered_by_checkpoint;
   queue.requests.consumed = queue.executed_by_checkpoint;

@@ -35,12 +35,12 @@ struct Ring {
   std::array<char, kBytes> bytes;
 };
 
-// A simulated guest's RequestQueue (hypervisor/request_queue.h). It starts as zeros. A request's
-// ticket is its offset, and its reply bears the same.
+// A simulated guest's RequestQueue (hypervisor/request_queue.h). It starts as zeros. Tickets rise,
+// and a reply bears its request's.
 struct ClientQueue {
   // Only the agent changes it.
   enum class Mode : uint32_t {
-    kHome,      // The guest executes what is left in it, and only then serves its clients.
+    kHome,      // The guest empties it, and executes what its own clients had left there.
     kLent,      // The guest puts its clients' requests in, without the gate.
     kBorrowed,  // The guest executes what its agent puts in.
     kClosed,    // What is left in it is never executed.

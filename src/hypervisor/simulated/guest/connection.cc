@@ -56,7 +56,7 @@ void Connection::parse_input() {
 }
 
 void Connection::append(std::list<Batch>& batches, std::string bytes) {
-  if (!batches.empty() && !batches.back().ticket &&
+  if (!batches.empty() && !batches.back().reserved &&
       batches.back().bytes.size() + bytes.size() <= kMaxBatchBytes) {
     batches.back().bytes += bytes;
   } else if (!bytes.empty()) {
@@ -71,25 +71,25 @@ void Connection::answer(Reply reply) {
   next_request(reply.last);
 }
 
-void Connection::defer(uint64_t ticket, size_t bytes) {
-  deferred_.push_back({.ticket = ticket, .reserved = bytes});
+void Connection::defer(size_t bytes) {
+  deferred_.push_back({.reserved = bytes});
   deferred_bytes_ += bytes;
   unsent_bytes_ += bytes;
   next_request(/*last=*/false);
 }
 
-void Connection::settle(uint64_t ticket, std::optional<Reply> reply) {
-  if (deferred_.empty() || deferred_.front().ticket != ticket) return;
+void Connection::settle(std::optional<Reply> reply) {
+  if (deferred_.empty()) return;
   if (!reply) {
     for (const Batch& batch : std::exchange(deferred_, {})) unsent_bytes_ -= batch.bytes.size();
     unsent_bytes_ -= std::exchange(deferred_bytes_, 0);
     return next_request(/*last=*/true);
   }
   sent_on_ |= reply->sends_on;
-  deferred_bytes_ -= deferred_.front().reserved;
-  unsent_bytes_ += reply->bytes.size() - deferred_.front().reserved;
+  deferred_bytes_ -= *deferred_.front().reserved;
+  unsent_bytes_ += reply->bytes.size() - *deferred_.front().reserved;
   deferred_.front() = {std::move(reply->bytes)};
-  for (; !deferred_.empty() && !deferred_.front().ticket; deferred_.pop_front())
+  for (; !deferred_.empty() && !deferred_.front().reserved; deferred_.pop_front())
     append(output_, std::move(deferred_.front().bytes));
 }
 

@@ -63,10 +63,10 @@ class Connection {
   std::optional<Reply> refuse_transaction() { return transactions_.refuse(*request_, has_more()); }
   void answer(Reply reply);  // To request().
   // The same, with a reply that is yet to come. Until then it counts as so many unsent bytes.
-  void defer(uint64_t ticket, size_t bytes);
-  // For the first request that is deferred, if that has this ticket. With no reply, the connection
+  void defer(size_t bytes);
+  // For the first request that is deferred. With no reply, the connection
   // ends before that request.
-  void settle(uint64_t ticket, std::optional<Reply> reply);
+  void settle(std::optional<Reply> reply);
   size_t deferred_bytes() const { return deferred_bytes_; }
   // Drops every request and reply, so that the connection is finished.
   void abandon();
@@ -78,8 +78,7 @@ class Connection {
   // Replies that are joined, so that they leave in one write. Or the place of one that is deferred.
   struct Batch {
     std::string bytes;
-    std::optional<uint64_t> ticket;
-    size_t reserved = 0;
+    std::optional<size_t> reserved;
   };
 
   static void append(std::list<Batch>& batches, std::string bytes);

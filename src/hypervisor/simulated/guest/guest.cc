@@ -59,17 +59,22 @@ Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& 
       memory_(region, arena),
       workload_(spec, region.pages()),
       pacer_(spec) {
-  if (queue_ != nullptr) waiting_room_.emplace(*queue_);
+  if (queue_ != nullptr) waiting_room_.emplace(*queue_, std::bind_front(&Guest::find, this));
 }
 
 Connection& Guest::connection(int id, Instant unseen_since) {
   const auto [found, is_new] = clients_.try_emplace(id);
   if (is_new) {
-    found->second.id = id;
-    found->second.serial = ++clients_ever_;
+    found->second.name = {id, ++clients_ever_};
     found->second.connection.was_open_at(unseen_since);
   }
   return found->second.connection;
+}
+
+Connection* Guest::find(WaitingRoom::Client client) {
+  const auto found = clients_.find(client.id);
+  const bool present = found != clients_.end() && found->second.name.serial == client.serial;
+  return present ? &found->second.connection : nullptr;
 }
 
 Guest::Effects Guest::run(Instant now) {
@@ -90,6 +95,7 @@ Guest::Effects Guest::run(Instant now) {
       return true;
     });
   } else if (queue_ != nullptr && queue_->mode == ClientQueue::Mode::kLent) {
+    waiting_room_->resume_loan();
     serve_clients(/*lent=*/true);
   }
   if (control_.gate.may_lapse() && has_come(control_.pause_lapses_at)) control_.gate.lapse();
@@ -147,16 +153,12 @@ std::optional<Endpoint> Guest::moved_to() {
 }
 
 void Guest::hand_out_replies(std::optional<Endpoint> moved_to) {
-  const auto find = [&](int id) {
-    const auto found = clients_.find(id);
-    return found == clients_.end() ? nullptr : &found->second.connection;
-  };
-  if (waiting_room_->hand_out(find, moved_to)) {
+  if (waiting_room_->hand_out(moved_to)) {
     // That has made room, here and on the destination.
     effects_.wake_at = now_;
     effects_.ring_agent |= queue_->requests.consumed != queue_->requests.written;
   }
-  if (may_have_moved()) waiting_room_->give_up(find);
+  if (may_have_moved()) waiting_room_->give_up();
   waiting_room_->show_wait(kept_out_since_);
 }
 
@@ -174,7 +176,10 @@ void Guest::execute_batch(bool serve) {
   prepare();
   if (workload_.pages_to_prepare(control_.cpu) > 0) return;
   if (control_.started) {
-    if (execute_queued() && serve) serve_clients(/*lent=*/false);
+    if (queue_ != nullptr) execute_queued();
+    if (serve && waiting_room_)
+      waiting_room_->execute_rest([&](const Request& request) { return try_to_execute(request); });
+    if (serve) serve_clients(/*lent=*/false);
     take_steps();
   }
   control_.steps = control_.cpu.steps;
@@ -235,34 +240,35 @@ bool Guest::throttled() {
   return true;
 }
 
-bool Guest::execute_queued() {
-  if (queue_ == nullptr) return true;
-  std::optional<Ring::Record> next;
+std::optional<Reply> Guest::try_to_execute(const Request& request) {
+  ReplyOrFault result = execute(request, memory_, address_);
+  const Fault* const fault = std::get_if<Fault>(&result);
+  if (fault == nullptr) return std::get<Reply>(std::move(result));
+  post(control_.client_faults, fault->access, {&fault->page, 1});
+  return std::nullopt;
+}
+
+void Guest::execute_queued() {
   queue_->executing = true;
-  for (int done = 0; queue_->mode != ClientQueue::Mode::kClosed; ++done) {
-    next = queue_->requests.front();
-    if (next && (done == kRequestsPerBatch || control_.gate.closing())) {
+  for (int done = 0; queue_->mode == ClientQueue::Mode::kBorrowed; ++done) {
+    if (done == kRequestsPerBatch || control_.gate.closing()) {
       effects_.wake_at = now_;
       break;
     }
+    const std::optional<Ring::Record> next = queue_->requests.front();
     if (!next || !execute_queued(*next)) break;
   }
   queue_->executing = false;
-  return !next;
 }
 
 bool Guest::execute_queued(const Ring::Record& record) {
   if (!queue_->replies.has_room_for(kMostReplyBytes)) return false;
   std::string_view bytes = record.bytes;
   const Request request = RequestParser().parse(bytes).value_or(Request{.violation = "no request"});
-  const ReplyOrFault result = execute(request, memory_, address_);
-  if (const Fault* const fault = std::get_if<Fault>(&result)) {
-    post(control_.client_faults, fault->access, {&fault->page, 1});
-    return false;
-  }
-  queue_->replies.push(record.ticket, std::get<Reply>(result).bytes);
+  const std::optional<Reply> reply = try_to_execute(request);
+  if (!reply) return false;
+  queue_->replies.push(record.ticket, reply->bytes);
   queue_->requests.consumed = record.end;
-  if (queue_->mode == ClientQueue::Mode::kHome) return true;
   // A client that came here too early may have left an older write behind.
   if (const std::optional<uint32_t> page = page_written_by(request))
     order_.note_write(*page, moment_);
@@ -332,12 +338,11 @@ bool Guest::serve(Client& client, bool lent) {
 }
 
 bool Guest::execute_for(Client& client) {
-  ReplyOrFault result = execute(*client.connection.request(), memory_, address_);
-  if (const Fault* const fault = std::get_if<Fault>(&result)) {
-    post(control_.client_faults, fault->access, {&fault->page, 1});
-    return false;
-  }
-  client.connection.answer(std::get<Reply>(std::move(result)));
+  const Request& request = *client.connection.request();
+  if (waiting_room_ && waiting_room_->holds_up(client.name, request)) return false;
+  std::optional<Reply> reply = try_to_execute(request);
+  if (!reply) return false;
+  client.connection.answer(*std::move(reply));
   return true;
 }
 
@@ -346,7 +351,7 @@ bool Guest::queue_for(Client& client) {
     client.connection.answer(*std::move(reply));
     return true;
   }
-  if (!waiting_room_->enter(client.id, client.connection, client.kept_out_since)) return false;
+  if (!waiting_room_->enter(client.name, client.connection, client.kept_out_since)) return false;
   effects_.ring_agent = true;
   return true;
 }

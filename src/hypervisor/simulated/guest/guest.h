@@ -56,11 +56,10 @@ class Guest {
  private:
   struct Client {
     // The request that has waited longest goes first.
-    std::pair<Instant, uint64_t> turn() const { return {waits_since, serial}; }
+    std::pair<Instant, uint64_t> turn() const { return {waits_since, name.serial}; }
 
     Connection connection;
-    int id = 0;
-    uint64_t serial = 0;
+    WaitingRoom::Client name{};
     Instant waits_since = kNever;     // The moment of the run() that first saw its present request.
     Instant reading_until{};          // Unless it takes more of its replies.
     Instant deaf_since{};             // It has had replies to take, and has taken none.
@@ -72,6 +71,7 @@ class Guest {
 
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);
 
+  Connection* find(WaitingRoom::Client client);
   void note_arrivals();
   bool may_have_moved();
   std::optional<Endpoint> moved_to();
@@ -84,7 +84,8 @@ class Guest {
   void execute_batch(bool serve);
   void prepare();
   void take_steps();
-  bool execute_queued();  // Returns whether none is left.
+  std::optional<Reply> try_to_execute(const Request& request);  // Empty if it faults.
+  void execute_queued();                                        // If it is borrowed.
   bool execute_queued(const Ring::Record& record);
   bool throttled();
   void post(FaultLine& line, Access access, std::span<const PageNumber> pages);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "hypervisor/process/abi/client_queue.h"
@@ -12,36 +13,54 @@
 namespace caravan {
 
 // The requests that this process has put in its guest's ClientQueue, until each has had its reply.
-// It needs no gate.
 class WaitingRoom {
  public:
-  // Null if that client has gone. Another may have its id by then, but none has its tickets.
-  using Find = absl::FunctionRef<Connection*(int id)>;
+  struct Client {
+    int id;
+    uint64_t serial;  // Another may get its id once it has gone.
+  };
+  using Find = std::function<Connection*(Client)>;  // Null if it has.
 
-  explicit WaitingRoom(ClientQueue& queue) : queue_(queue) { queue_.waiting_since = kNever; }
+  WaitingRoom(ClientQueue& queue, Find find);
 
+  // While the guest is lent. These need no gate.
+
+  // Call it first. It queues again what had to wait at home.
+  void resume_loan();
   // Queues the connection's request, which has waited since then. False if it must wait on.
-  bool enter(int id, Connection& connection, Instant since);
-  // Gives the connections the replies that have come. If the queue is closed, the other requests
+  bool enter(Client client, Connection& connection, Instant since);
+  // Gives the connections the replies that have come. Requests that are known never to be executed
   // are sent to `moved_to`. Returns whether that has answered any.
-  bool hand_out(Find find, std::optional<Endpoint> moved_to);
+  bool hand_out(std::optional<Endpoint> moved_to);
   // Nobody can say whether the requests were executed, so their connections are closed.
-  void give_up(Find find);
+  void give_up();
   // Tells the agent of the oldest wait. Some request has waited outside since then, or kNever.
   void show_wait(Instant outside_since) const;
+
+  // Once it is home again, inside the gate.
+
+  // Empties the queue, and executes what was left. `execute` gives no reply if the request faults.
+  void execute_rest(absl::FunctionRef<std::optional<Reply>(const Request&)> execute);
+  // A fault lasts for as long as the host is full. So such a request holds up only its own
+  // connection, and the writes to its page.
+  bool holds_up(Client client, const Request& request) const;
 
  private:
   struct Entry {
     uint64_t ticket;
-    int id;
+    Client client;
     Instant since;
+    Request request;
+    std::optional<uint32_t> page;  // That it writes.
   };
 
-  // For the first entry. With no reply, its connection is closed.
-  void settle(Find find, std::optional<Reply> reply);
+  // With no reply, its connection is closed.
+  void settle(const Entry& entry, std::optional<Reply> reply) const;
 
   ClientQueue& queue_;
+  const Find find_;
   std::deque<Entry> entries_;
+  bool queued_ = true;  // Or else they have been taken out of the queue again.
 };
 
 }  // namespace caravan

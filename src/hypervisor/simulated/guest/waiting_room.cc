@@ -19,6 +19,11 @@ WaitingRoom::WaitingRoom(ClientQueue& queue, Find find) : queue_(queue), find_(s
   queue_.waiting_since = kNever;
 }
 
+// On a destination, what is in the queue is for the agent.
+bool WaitingRoom::is_ours(Mode mode) const {
+  return !entries_.empty() || mode == Mode::kHome || mode == Mode::kLent;
+}
+
 // They have all been in the queue at once, so they fit.
 void WaitingRoom::resume_loan() {
   if (std::exchange(queued_, true)) return;
@@ -43,8 +48,7 @@ bool WaitingRoom::enter(Client client, Connection& connection, Instant since) {
 bool WaitingRoom::hand_out(std::optional<Endpoint> moved_to) {
   // It is read first, since the last replies are written before the queue is closed.
   const Mode mode = queue_.mode;
-  // On a destination the replies are for the agent.
-  if (entries_.empty() && mode != Mode::kHome && mode != Mode::kLent) return false;
+  if (!is_ours(mode)) return false;
 
   bool any = false;
   for (; std::optional<Ring::Record> reply = queue_.replies.front(); any = true) {
@@ -72,6 +76,7 @@ void WaitingRoom::show_wait(Instant outside_since) const {
 }
 
 void WaitingRoom::execute_rest(absl::FunctionRef<std::optional<Reply>(const Request&)> execute) {
+  if (!is_ours(queue_.mode)) return;
   hand_out(std::nullopt);
   queue_.requests.consumed = queue_.requests.written.load();
   queue_.replies.consumed = queue_.replies.written.load();

@@ -54,6 +54,7 @@ class WaitingRoom {
     std::optional<uint32_t> page;  // That it writes.
   };
 
+  bool is_ours(ClientQueue::Mode mode) const;
   // With no reply, its connection is closed.
   void settle(const Entry& entry, std::optional<Reply> reply) const;
 

@@ -12,6 +12,7 @@ void World::Explorer::client(GuestIndex guest) {
   }
   const source_loan::State& loan = world_.source_.parties.front().protocol.loan(guest);
   if (world_.write_ || !is<source_loan::Lent>(loan) || !checkpointing(loan)) return;
+  if (world_.copy_on(Part::kSource, guest).memory.queue_closed) return;
   may_happen("a client writes", [=](World& next) {
     next.write_ = {guest, Write::Fate::kQueued};
     next.forward_write();
@@ -62,6 +63,7 @@ void World::receive_last_replies(const Message& message) {
   if (lent != nullptr ? !lent->has_leave || lent->loan != message.loan
                       : !is<source_loan::Gone>(loan))
     violation_ = "last replies come for a loan that has no leave";
+  if (Copy& copy = source_.copies[raw(guest)]; copy.whole()) copy.memory.queue_closed = true;
   receive_reply(guest, *message.version);
   if (is_queued(guest)) write_->fate = Write::Fate::kSentOn;
 }

@@ -28,8 +28,9 @@ struct Copy {
     uint64_t version = 0;
     bool differs = false;  // As far as this end knows, the other may have another version.
     uint64_t checkpoints = 0;
-    uint64_t written_in = 0;   // The checkpoint, until that has had its receipt.
-    bool has_request = false;  // On this loan.
+    uint64_t written_in = 0;    // The checkpoint, until that has had its receipt.
+    bool has_request = false;   // On this loan.
+    bool queue_closed = false;  // On the source, by the last replies.
     uint32_t loan = 0;
     bool before_leave = false;  // As noted beside a lent copy.
   };

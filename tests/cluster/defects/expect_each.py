@@ -19,7 +19,6 @@ TIMED = {
     "agent-sleeps-on-after-dns-returns",
     "cancelled-pause-lands-after-a-confirmed-resume",
     "damaged-leader-outvotes-the-sound-member",
-    "deep-queue-breaks-a-lent-vms-requests",
     "drain-calls-a-vm-lost-that-another-has-just-moved",
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",

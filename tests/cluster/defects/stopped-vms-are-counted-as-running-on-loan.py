@@ -24,10 +24,10 @@ def answers(home):
 
 def case():
     with with_http(TWO) as lab:
-        home = make_vms(lab, "v1", "v2", size="32MiB")
+        make_vms(lab, "v1", "v2", size="32MiB")
         homes = [vm["address"] for vm in lab.vms().values()]
         if CONTROL:
-            id, _ = lend(lab, home)
+            id = lend(lab)
         else:
             lab.arm("b", "confirmed")
             id = lab.begin("drain", "a", "--to", "b")

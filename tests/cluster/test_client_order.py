@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 import redis.asyncio
-from harness import GuestClient, apply_herd, wait_until
+from harness import GuestClient, apply_herd
 from test_known_defects import known_defect, promise
 
 

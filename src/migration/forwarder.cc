@@ -47,8 +47,13 @@ void Forwarder::on_new_link() {
 void Forwarder::tick() {
   const Instant limit = source_.now() - (source_.may_be_nearby() ? kLongestWaitNearby - kLapseGrace
                                                                  : 2 * kLongestLease);
+  was_stuck_ |= stuck_for(protocol_.state().copy, source_.now()) > kSetbackTime;
   for (const GuestIndex guest : group_.indexes()) {
-    if (waiting_since(guest).value_or(kNever) < limit) source_.tell(Overdue{guest});
+    if (!is_away(guest)) continue;
+    Guest& state = guests_[guest];
+    const uint64_t executed = group_[guest]->lending()->queue().requests(0, 0).offset;
+    if (std::exchange(state.executed, executed) != executed) state.answered_at = source_.now();
+    if (patience_tried_since(guest) < limit) source_.tell(Overdue{guest});
   }
   if (!line_.empty()) source_.wake(Duty::kSendControl);
 }
@@ -124,6 +129,13 @@ std::optional<Instant> Forwarder::waiting_since(GuestIndex guest) const {
   return since ? std::optional(std::max(*since, guests_[guest].lent_at)) : std::nullopt;
 }
 
+// Clients that ask for more than the link carries would end every loan before its audit is done. So
+// in a migration that has been stuck, it is enough that the guest goes on answering.
+Instant Forwarder::patience_tried_since(GuestIndex guest) const {
+  return std::max(waiting_since(guest).value_or(kNever),
+                  was_stuck_ ? guests_[guest].answered_at : Instant{});
+}
+
 // Of the loans that can be ended.
 Duration Forwarder::longest_grant() const {
   if (!source_.may_be_nearby()) return kLongestLease;
@@ -131,8 +143,8 @@ Duration Forwarder::longest_grant() const {
   for (const GuestIndex guest : group_.indexes()) {
     const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
     if (lent == nullptr || lent->has_leave) continue;
-    if (const std::optional<Instant> since = waiting_since(guest))
-      longest = std::min(longest, *since + kLongestWaitNearby - source_.now());
+    if (const Instant since = patience_tried_since(guest); since != kNever)
+      longest = std::min(longest, since + kLongestWaitNearby - source_.now());
   }
   return longest;
 }

@@ -40,10 +40,13 @@ class Forwarder {
     Instant lent_at{};
     uint64_t sent = 0;          // Of its requests.
     uint64_t replies_told = 0;  // The destination knows that its clients have had these.
+    uint64_t executed = 0;      // Of its requests, at the last tick.
+    Instant answered_at{};      // When that last grew.
     bool in_line = false;
   };
 
   bool is_away(GuestIndex guest) const;
+  Instant patience_tried_since(GuestIndex guest) const;  // Or kNever.
   // Returns how many bytes of requests that has added.
   int64_t pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& requests);
 
@@ -52,6 +55,7 @@ class Forwarder {
   const Group& group_ = source_.group();
   PerGuest<Guest> guests_;
   std::deque<GuestIndex> line_;
+  bool was_stuck_ = false;
   int64_t credit_bytes_ = 0;
   uint64_t bytes_credited_ = 0;  // Of all that the source has sent.
 };

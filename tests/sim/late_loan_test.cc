@@ -43,6 +43,40 @@ TEST_F(LateLoan, APageThatOnlyTheWorkloadWaitsForBreaksNoRequest) {
   EXPECT_TRUE(read(vms[0], 0));
 }
 
+// Each end of a loan voids the audit, which takes longer than their requests may wait.
+TEST_F(LateLoan, ClientsThatAskForMoreThanTheLinkCarriesDoNotKeepADrainFromEnding) {
+  const Names vms = make_guests(1);
+  bandwidth_bits_per_s = 2'000'000;
+  bool over = false;
+  for (int client = 0; client < 8; ++client) {
+    world.scheduler.spawn([&] {
+      Copy& home = copy(vms[0], source);
+      const std::shared_ptr<Socket> socket = home.connect();
+      for (constexpr size_t kPipeline = 16; !over; socket->to_client.clear()) {
+        for (size_t i = 0; i < kPipeline; ++i) socket->to_guest += "GET 20\n";
+        home.ring();
+        socket->changed.wait_until(
+            [&] { return socket->to_client.size() > kPipeline * kPageBytes; }, 5s);
+        world.scheduler.sleep(10ms);
+      }
+    });
+  }
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kReady) == 1);
+  Time audited_at{};
+  source.holds_thread = [&](std::string_view thread, Gap) {
+    return thread == "work" && world.scheduler.now() < audited_at;
+  };
+  const auto ended = [&] {
+    if (copy(vms[0], source).is(Standing::kResident)) audited_at = world.scheduler.now() + 3s;
+    return move->ending.has_value();
+  };
+  EXPECT_TRUE(world.await(ended, 30s, 1ms));
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  over = true;
+  world.scheduler.sleep(6s);
+}
+
 class HeldReply : public Stage {
  protected:
   // The guest stays on loan while the source's audit is held up.

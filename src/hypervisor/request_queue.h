@@ -32,8 +32,9 @@ class RequestQueue {
 
   // On the source.
 
-  // From now on the paused guest's requests are queued. Returns where its replies stand.
-  virtual Excerpt lend() = 0;
+  // From now on the paused guest's requests are queued, so many at a time. Returns where its
+  // replies stand.
+  virtual Excerpt lend(uint32_t most_requests) = 0;
   // From that offset on, or from the first that is unanswered. The guest signals when there is more
   // to say.
   virtual Excerpt requests(uint64_t offset, size_t most_bytes) const = 0;

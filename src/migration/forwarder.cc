@@ -17,6 +17,10 @@ constexpr Duration kLongestWaitNearby = 1s - 2 * kLeaseSlack;
 constexpr int64_t kMostMessageBytes = 32 * kKiB;
 constexpr int64_t kMostCreditBytes = 256 * kKiB;
 
+// Of one guest, on their way at once. The replies to few make no checkpoint late.
+constexpr uint32_t kMostRequests = 1024;
+constexpr uint32_t kFewRequests = 4;
+
 }  // namespace
 
 // The clients of a paused VM wait however it fares, which is no reason to end its loan.
@@ -26,7 +30,8 @@ void Forwarder::lend(GuestIndex guest, wire::Handover::Guest& handover) {
   if (!handover.on_loan() || group_[guest]->paused()) return;
   state.loan = handover.loan();
   state.lent_at = source_.now();
-  *handover.mutable_replies() = to_wire(group_[guest]->lending()->queue().lend());
+  *handover.mutable_replies() =
+      to_wire(group_[guest]->lending()->queue().lend(was_stuck_ ? kFewRequests : kMostRequests));
   guest_signalled(guest);
 }
 
@@ -130,7 +135,8 @@ std::optional<Instant> Forwarder::waiting_since(GuestIndex guest) const {
 }
 
 // Clients that ask for more than the link carries would end every loan before its audit is done. So
-// in a migration that has been stuck, it is enough that the guest goes on answering.
+// in a migration that has been stuck, it is enough that the guest goes on answering a few at a
+// time.
 Instant Forwarder::patience_tried_since(GuestIndex guest) const {
   return std::max(waiting_since(guest).value_or(kNever),
                   was_stuck_ ? guests_[guest].answered_at : Instant{});

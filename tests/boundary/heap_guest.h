@@ -117,7 +117,7 @@ class HeapGuest final : public GuestInstance,
   bool redirected() const override { return redirected_; }
 
   // It replies unasked, with one byte.
-  Excerpt lend() override { return {.offset = replies_}; }
+  Excerpt lend(uint32_t) override { return {.offset = replies_}; }
   Excerpt requests(uint64_t, size_t) const override { return {}; }
   std::optional<Instant> waiting_since() const override { return std::nullopt; }
   Status take_last_replies(const Excerpt&) override { return ok(); }

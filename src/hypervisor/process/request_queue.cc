@@ -37,10 +37,11 @@ void ProcessQueue::end() {
 
 // On the source.
 
-Excerpt ProcessQueue::lend() {
+Excerpt ProcessQueue::lend(uint32_t most_requests) {
   if (queue_->mode == Mode::kClosed) {
     for (Ring* ring : {&queue_->requests, &queue_->replies}) ring->consumed = ring->written.load();
   }
+  queue_->most_requests = most_requests;
   queue_->mode = Mode::kLent;
   execution_.ring();
   return {.offset = queue_->replies.written, .consumed = queue_->requests.consumed};

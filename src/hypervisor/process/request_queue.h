@@ -19,7 +19,7 @@ class ProcessQueue final : public RequestQueue {
   static void publish_replies(ClientQueue& queue);
   void end();
 
-  Excerpt lend() override;
+  Excerpt lend(uint32_t most_requests) override;
   Excerpt requests(uint64_t offset, size_t most_bytes) const override;
   std::optional<Instant> waiting_since() const override;
   Status take_last_replies(const Excerpt& replies) override;

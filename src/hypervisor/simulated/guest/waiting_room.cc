@@ -11,7 +11,6 @@ using Mode = ClientQueue::Mode;
 
 // One client's pipeline must not keep the others waiting behind it on a slow link.
 constexpr size_t kMostBytesEach = 64 * kKiB;
-constexpr size_t kMostEntries = 1024;
 
 }  // namespace
 
@@ -31,7 +30,7 @@ void WaitingRoom::resume_loan() {
 }
 
 bool WaitingRoom::enter(Client client, Connection& connection, Instant since) {
-  if (connection.deferred_bytes() >= kMostBytesEach || entries_.size() == kMostEntries)
+  if (connection.deferred_bytes() >= kMostBytesEach || entries_.size() >= queue_.most_requests)
     return false;
   const Request& request = *connection.request();
   const std::string bytes = to_bytes(request);

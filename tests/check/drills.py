@@ -38,7 +38,7 @@ class Stage(churn.Churn):
     def run(self):
         self.rng = random.Random(self.plan["seed"])
         roles = types.SimpleNamespace(source="a", destination="b", third="c")
-        self.faults, self.must = Faults(self.cluster, roles, None, None), self.cluster.must
+        self.faults, self.must = Faults(self.cluster, roles, None), self.cluster.must
         self.must("template", "create", "big", "--host", "a", "--size", "8MiB")
         for name in self.plan["drills"]:
             start = now()

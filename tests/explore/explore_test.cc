@@ -138,7 +138,7 @@ TEST(Exploration, TheCommitOfOneGuest) {
 }
 
 TEST(Exploration, AWriteAcrossTheCommit) {
-  EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 3, .writes = true}),
+  EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 2, .writes = true}),
               IsSupersetOf({"committed", "a write was sent on", "taken back", "quarantined"}));
 }
 

@@ -91,10 +91,10 @@ The machine's load was 70 to 180. An asterisk marks what ran before the last cha
 | `explore_test`, which now follows a forwarded write to its reply, its `MOVED` or its execution at home* | All 13 pass. `AWriteAcrossTheCommit` passed three faults in 8.3 million worlds, and is set to two. |
 | `sim_test` | All 526 pass, with the three `HeldReply*` tests that were expected to fail. |
 | Seeds 1 to 12,000 with `--all-paths`*, and 20,001 to 21,000. Clients now pipeline, give up and reconnect, and no request may break without a leave. | 11533 and 20057 fail: a lying host's `record_events` changes or erases another host's event. That is in the registry, which this work does not touch, and was not traced. |
-| RANDOMPLANNER |
+| Seeds 1 to 400 with `--random-planner` | None fails. A run of 900 was cut off after 90 s, with no result. |
 | `outcomes_test`* | 75 of 76 passed. `LumenfieldOnALongLink` no longer showed its defect, and its mark was removed. |
 | The unit tests of `process` and `guest`, and of `abi`*, `migration`*, `protocol`*, `boundary`* and `hostile_peer`* | They pass. |
-| `test_client_order.py`*, `test_clients.py`, `test_crashes.py`, `test_audit.py`, `test_addresses.py`, `test_commit_each.py`, `test_sharing.py`, `test_suspension.py`, `test_standstill.py`, `test_documents.py` | They pass. The three new cases that cross a recall or an agent's death fail on 469a55b7. PT20 |
+| `test_client_order.py`*, `test_clients.py`, `test_crashes.py`, `test_audit.py`, `test_addresses.py`, `test_commit_each.py`, `test_sharing.py`, `test_suspension.py`, `test_standstill.py`, `test_documents.py` | They pass. The three new cases that cross a recall or an agent's death fail on 469a55b7. The five new cases passed 20 times of 20. |
 | Guests of 0.1.0* (a new test in `test_upgrade.py`), and of 469a55b7 (by hand) | They drain with no loan and no broken request, and are lent at their next move. |
 | `faults/`: `test_endings.py`*, `test_resuming.py`*, `test_restarts.py`*, `test_addresses_of_hosts.py`*, and every fourth of `test_faulted_drains.py` | Six cases of two tests failed, and pass with the changes below. The others pass. |
 | The recorded check*: 7 plain trials, and 3 with churn; 231 migrations, 328 faults, 2.2 million requests | Promises 3, 4 and 58 hold. One trial broke promise 53, by orders that timed out and took effect. |

@@ -13,3 +13,4 @@
 **The test.** `test_if_both_run_then_both_are_listed_and_either_can_be_deleted`.
 
 An independent check of this fix found that a silent host was taken to lack its namesake, so `vm delete` ended the other VM unasked. Such a VM is now listed as `unknown`, and the same test shows it.
+That mend at first spoke of two VMs even when the recorded one was gone, which `test_a_vm_that_was_reported_behind_a_restored_namesake_is_not_overlooked` caught.

@@ -10,6 +10,16 @@ namespace caravan {
 
 using Names = AgentClient::Names;
 
+namespace {
+
+bool may_exist(const Client& client, const records::Vm& vm) {
+  const Result<AgentClient> agent = client.agent(vm.host());
+  const Result<AgentClient::Vms> found = agent.ok() ? agent->list_vms({vm.name()}) : agent.status();
+  return !found.ok() || !found->empty();
+}
+
+}  // namespace
+
 std::string Namesake::describe() const {
   return fmt::format(
       "two VMs are named {0}, on {1} and on {2}; delete one with `caravan vm delete {0} --host "
@@ -40,7 +50,7 @@ Result<std::vector<Namesake>> find_namesakes(const Client& client, const Names& 
     for (const api::Vm& vm : answers.at(host).value_or(AgentClient::Vms())) {
       if (vm.name() == each.recorded.name() && vm.state() != api::Vm::UNKNOWN) each.vm = vm;
     }
-    if (!answers.at(host).ok()) {
+    if (!answers.at(host).ok() && may_exist(client, each.recorded)) {
       each.vm.set_name(each.recorded.name());
       each.vm.set_state(api::Vm::UNKNOWN);
     }

@@ -91,7 +91,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
    ([bug-own-page-needs-an-agent.md](bug-own-page-needs-an-agent.md)). The test is `KnownDefect.AGuestWritesItsOwnPageWithoutAnAgentOnceItsCloneIsGone`.
 1. **Behind a deep queue on a short path, a lent VM's client waits for over 1 s,** against P4. For a write whose checkpoint has been sent, the only other choice is to break the request. Other requests could be sent home sooner
    ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The test is `HeldReplyAtEachPhase.KeepsNoClientWaitingForOverASecond`. It also expects a wait of over 1.5 s in some phases, which is more than one round trip explains.
-1. **When the way back of a post-copy falls to 200 kbit/s, a client sometimes waits for over 1 s,** against P4. A run of the whole suite saw 1.05 s, and a busier machine 1.13 s. It is probably the defect above, but was not traced. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle[200kbit-postcopy]` used to demand that limit. It is now allowed to miss it, and must pass its other checks.
+1. **When the way back of a post-copy falls to 200 kbit/s, a client sometimes waits for over 1 s,** against P4. On a busy machine 10 of 20 runs saw 1.01 to 1.10 s, and 9 of 20 missed the limit at 469a55b7 too. It is probably the defect above, but was not traced. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle[200kbit-postcopy]` used to demand that limit. It is now allowed to miss it, and must pass its other checks.
 1. **A cut just after a slow start keeps a VM silent for up to 1.6 s on a short path,** against P4. The source waits out a lease that it granted while every round trip had been long
    ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `KnownDefect.AGuestIsHomeWithinASecondOfACutThatFollowsASlowStart`.
 1. **A queue that holds every answer up for longer than a lease, or makes a round trip of over 3 s, breaks requests,** against P4. Reads and idle connections are closed too, though they could be sent home

@@ -8,13 +8,13 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### Something can be lost, or an old disk is believed
 
 1. **An `operator.toml` in a folder that the user cannot enter is passed over,** as in 0.1.0, since to refuse shut out users with another's `HOME`. It has no test.
-1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). It has no test.
-1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). It has no test.
-1. **`--store-file` empties a foreign file that begins with zeros and has exactly the new store's size,** since 0.1.0 left no mark. Without extended attributes, any store's size will do. It has no test.
+1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
+1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
+1. **`--store-file` empties a foreign file that begins with zeros and has exactly the new store's size,** since 0.1.0 left no mark. Without extended attributes, any store's size will do. The test is `test_a_foreign_file_of_exactly_a_stores_shape_is_left_whole`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
-1. **A stray member that was restored from a snapshot is followed while all the others are silent.** It has no test.
-1. **A host that gets a new name, state folder and address at once counts as a second host,** so its drain ignores the older VMs. For VMs that an earlier build started, the name and the folder are enough. It has no test.
-1. **While a host's agent is stopped, a clone can get its name,** if NAT hides the host's address or it last registered with an earlier build ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). It has no test.
+1. **A stray member that was restored from a snapshot is followed while all the others are silent.** The test is `test_a_stray_member_that_was_restored_is_not_followed`.
+1. **A host that gets a new name, state folder and address at once counts as a second host,** so its drain ignores the older VMs. For VMs that an earlier build started, the name and the folder are enough. The test is `test_a_host_with_a_new_name_folder_and_address_is_not_empty`.
+1. **While a host's agent is stopped, a clone can get its name,** if NAT hides the host's address or it last registered with an earlier build ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). The test is `test_also_if_the_hosts_calls_never_came_from_its_address`.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
 1. **While a VM's process is stopped, a long pipeline that is given up on an older connection can land on a write that follows within some 40 ms, if that write's client has stopped sending.** See [the entry](bug-late-tail-of-a-pipeline.md): `Process.KnownDefectNorSuchAOneThatWasAcceptedBeforeAFreeze`.
 1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). It has no test.
@@ -31,15 +31,14 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **A cancelled roll's drain commits** if its source stands still for some seconds: `cancelled-rolls-drain-commits-afterwards`. It also does if nobody reads the runner's output, and `fleet cancel` then hangs: `unread-runner-log-defeats-fleet-cancel`.
 1. **`fleet cancel` aborts every open migration from the host,** an operator's own included: `fleet-cancel-aborts-anothers-migration`.
 1. **The start of a migration has no order's number,** so one that exited with 5 can still arrive late ([orders.md](orders.md)). It has no test.
-1. **An agent that dies while a revival's answer is lost forgets the revival,** and the command must be repeated ([bug-failed-revival.md](bug-failed-revival.md)). It has no test.
+1. **An agent that dies while a revival's answer is lost forgets the revival,** and the command must be repeated ([bug-failed-revival.md](bug-failed-revival.md)). The test is `test_a_revival_whose_reply_is_lost_outlives_its_agent`.
 
 ### A report is untrue
 
 1. **After a restore and `--give-up` of its destination, a move that committed stays `aborted`,** and `migration cancel` exits with 0 while the VM runs there. A host that was given up counts as having reported: `given-up-destination-makes-a-move-aborted`.
 1. **A forgotten migration's last copy that dies in a reboot is put in `resolved_vms`,** as any absent copy is: `report-calls-a-lost-copy-resolved`.
 1. **An agent that waits to stop is listed as `ready`,** so a plain drain can choose it and be refused. Nothing tells placement. It has no test.
-1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. It has no test.
-1. **Of two VMs that run under one name after a restore, the page shows only the recorded one.** It has no test.
+1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A roll loses track
 

@@ -1,7 +1,9 @@
 """A restore brings back the record of a deleted VM, whose name has gone to another since."""
 
+import json
+
 import pytest
-from harness import FAILED, GuestClient, wait_until
+from harness import FAILED, GuestClient, fetch, wait_until
 from test_amnesia import create, drain_until_leave, start_agents
 
 
@@ -25,7 +27,7 @@ def test_that_record_does_not_keep_its_successor_in_quarantine(cluster, chosen):
 
 
 @pytest.mark.parametrize("doomed, spared", ["ab", "ba"])
-def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, doomed, spared):
+def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, web, doomed, spared):
     a, _ = cluster.add_hosts("a", "b")
     pids = {"a": create(cluster, "v", "a")["pid"]}
     snapshot = cluster.snapshot()
@@ -41,6 +43,9 @@ def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, doo
 
     assert listed() == pids and listed("--host", "b") == {"b": pids["b"]}
     assert all("two VMs" in vm["note"] for vm in cluster.cli("vm", "list"))
+    for host, pid in pids.items():
+        page = json.loads(fetch(web.address, f"/api/hosts/{host}")[1])
+        assert [vm["pid"] for vm in page["vms"]] == [pid]
     assert "two VMs" in cluster.cli.run("etcd", "recovery").stderr
     assert "--host" in cluster.cli.error("vm", "delete", "v", "--force", expect=FAILED)
     cluster.hosts["b"].kill_agent()

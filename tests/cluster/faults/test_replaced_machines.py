@@ -10,6 +10,7 @@ import pytest
 import redis
 from harness import Cluster, Daemon, GuestClient, wait_until
 from harness.intruder import etcdctl, put
+from test_known_defects import known_defect, promise
 
 from .network import HUB, Network, why_unavailable
 from .rig import MEMBERS, EtcdTrio
@@ -170,16 +171,32 @@ def test_a_successor_whose_agent_is_down_during_a_restore_keeps_the_name(fleet):
     assert cluster.vms()["fresh"]["state"] == "running"
 
 
+def give_address(machine, node, ip):
+    """It is on a network of its own, so the machine's calls leave from another."""
+    own = ["link add own up type veth peer name far", f"address add {ip}/32 dev own"]
+    machine.network.nodes[node].run("ip -batch -", own)
+    machine.command[machine.command.index("--listen") + 1] = f"{ip}:7400"
+
+
 def test_a_clone_with_the_same_address_leaves_the_name_to_a_stopped_agent(fleet):
     cluster, first, clone = fleet
     assert first.joins()
     vm = create(cluster, "vm")
     first.stop()
-    ip = clone.network.ip["m1"]
-    # The address is on a network of its own, so its calls leave from another.
-    own = ["link add own up type veth peer name far", f"address add {ip}/32 dev own"]
-    clone.network.nodes["m2"].run("ip -batch -", own)
-    clone.command[clone.command.index("--listen") + 1] = f"{ip}:7400"
+    give_address(clone, "m2", clone.network.ip["m1"])
     assert not clone.joins()
     assert "may be a clone" in clone.log()
     assert serves(vm)
+
+
+@known_defect("it looks like the host after a power cut")
+def test_also_if_the_hosts_calls_never_came_from_its_address(fleet):
+    cluster, first, clone = fleet
+    hidden = "10.0.1.1"
+    give_address(first, "m1", hidden)
+    give_address(clone, "m2", hidden)
+    first.network.hub.run("ip -batch -", [f"route add {hidden} via {first.network.ip['m1']}"])
+    assert first.joins()
+    create(cluster, "vm")
+    first.stop()
+    promise(not clone.joins(), "the clone has the name")

@@ -146,6 +146,6 @@ function tiles(hosts, stateOf) {
       hosts.length > MOST_LARGE_TILES ? "div.sites.many" : "div.sites",
       sitesOf(hosts).map(([site, all]) => h("div", h("h3", site), h("div.tiles", all.map(tile)))),
     ),
-    legend(["ready", "migrating", "cordoned", "unreachable"].map((state) => [state, state])),
+    legend(["ready", "migrating", "cordoned", "closed", "unreachable"].map((state) => [state, state])),
   ];
 }

@@ -17,6 +17,7 @@ export function draw({ host, vms, census }) {
   const quarantined = host.vms_set_aside;
   return [
     top,
+    warn(host.closed_because.length, `It takes no VMs: ${host.closed_because}.`),
     warn(host.state === "unreachable", "Its agent answers, but does not reach etcd."),
     warn(quarantined.length, `This host has copies in quarantine: ${quarantined.join(", ")}.`),
     warn(host.vms_lost, `${count(host.vms_lost, "VM")} lost.`),

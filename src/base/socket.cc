@@ -23,9 +23,14 @@ Result<Fd> new_socket(Endpoint endpoint) {
   return socket;
 }
 
-Status cannot_connect(Endpoint endpoint, int failure) {
-  return error(Code::kUnavailable, "cannot connect to {}: {}", endpoint.to_string(),
-               std::generic_category().message(failure));
+// `errno_of` gives `failure` back.
+Status cannot_connect(Endpoint endpoint, int failure, const std::string& why = "") {
+  Status status = error(Code::kUnavailable, "cannot connect to {}: {}", endpoint.to_string(),
+                        why.empty() ? std::generic_category().message(failure) : why);
+  with_errno(failure, "").ForEachPayload([&](auto type, const auto& payload) {
+    status.SetPayload(type, payload);
+  });
+  return status;
 }
 
 Result<Fd> begin_connecting(Endpoint endpoint, std::optional<Endpoint> source,
@@ -111,10 +116,10 @@ Result<Fd> connect_to(Endpoint endpoint, Duration timeout, const ConnectOptions&
     if (failure != 0) return cannot_connect(endpoint, failure);
     return std::move(sockets[answered - requests.begin()]);
   } while (Clock::now() < deadline);
-  return error(Code::kUnavailable,
-               "cannot connect to {}: nothing answers {}; the machine is down, or a firewall drops "
-               "the packets",
-               endpoint.to_string(), Endpoint::of_socket(sockets.front()).ip());
+  return cannot_connect(
+      endpoint, ETIMEDOUT,
+      fmt::format("nothing answers {}; the machine is down, or a firewall drops the packets",
+                  Endpoint::of_socket(sockets.front()).ip()));
 }
 
 Fd accept_from(const Fd& listener) {

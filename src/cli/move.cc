@@ -104,12 +104,14 @@ Report report_split(const std::vector<Migration>& groups, const MoveFlags& flags
       *std::ranges::max_element(groups, {}, [](const Migration& group) { return exit_for(group); });
   whole.clear_vms();
   whole.clear_committed_vms();
+  whole.clear_quarantined_vms();
   std::string text;
   Exit exit = Exit::kDone;
   bool moving = false;
   for (const Migration& group : groups) {
     whole.mutable_vms()->MergeFrom(group.vms());
     whole.mutable_committed_vms()->MergeFrom(group.committed_vms());
+    whole.mutable_quarantined_vms()->MergeFrom(group.quarantined_vms());
     const Report part = report_move(group, flags);
     text += part.text;
     exit = std::max(exit, part.exit);
@@ -120,7 +122,7 @@ Report report_split(const std::vector<Migration>& groups, const MoveFlags& flags
   if (moving && whole.state() == Migration::REFUSED) whole.set_state(Migration::ABORTED);
   const Json summary = as_json(whole);
   Json json;
-  for (const char* field : {"state", "reason", "source", "vms", "committed_vms"})
+  for (const char* field : {"state", "reason", "source", "vms", "committed_vms", "quarantined_vms"})
     json[field] = summary[field];
   json["groups"] = as_json(groups);
   return {std::move(json), std::move(text), exit};

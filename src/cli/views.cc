@@ -29,6 +29,7 @@ std::string note_on(const api::Host& host) {
   if (host.vms_lost() > 0) notes.push_back(count_of(host.vms_lost(), "VM") + " lost");
   if (host.vms_waiting_for_memory() > 0)
     notes.push_back(count_of(host.vms_waiting_for_memory(), "VM") + " waiting for memory");
+  if (!host.closed_because().empty()) notes.push_back(host.closed_because());
   if (!host.cordon_reason().empty()) notes.push_back(host.cordon_reason());
   if (host.vms_arriving() > 0) notes.push_back(count_of(host.vms_arriving(), "VM") + " arriving");
   return absl::StrJoin(notes, "; ");
@@ -85,6 +86,7 @@ std::string format_details(const api::Host& host) {
       {"labels", labels_of(host)}, {"cap", format_bytes(host.memory_cap_bytes())}};
   if (!host.cordoned_by().empty()) rows.push_back({"cordoned by", host.cordoned_by()});
   if (!host.cordon_reason().empty()) rows.push_back({"because", host.cordon_reason()});
+  if (!host.closed_because().empty()) rows.push_back({"closed", host.closed_because()});
   if (host.pid() == 0) return format_table(rows);
   rows.insert(rows.end(), {{"used", frames_and_bytes(host.frames_used())},
                            {"reserved", frames_and_bytes(host.frames_reserved())},

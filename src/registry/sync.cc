@@ -48,6 +48,8 @@ bool is_news(const api::Host& before, const api::Host& now) {
          before.vms_set_aside_size() != now.vms_set_aside_size() ||
          before.templates_size() != now.templates_size() ||
          (before.frames_reserved() == 0) != (now.frames_reserved() == 0) ||
+         (before.frames_idle() == 0) != (now.frames_idle() == 0) ||
+         before.closed_because() != now.closed_because() ||
          before.certificate_expires_unix_ms() != now.certificate_expires_unix_ms() ||
          before.revoked_certificates() != now.revoked_certificates() ||
          std::abs(taken(now) - taken(before)) > step;

@@ -181,3 +181,15 @@ def test_a_migration_is_forgotten_only_when_both_hosts_are_done_with_it(cluster)
         lambda: "error" in cluster.cli("migration", "show", f"{kept}.1", expect=None), "its rounds"
     )
     assert cluster.placement() == {("b", "running"), ("c", "running")}
+
+
+def test_a_group_without_a_link_gives_way_to_a_drain_that_has_nowhere_else_to_go(cluster):
+    a, _, b = add(cluster, "a"), add(cluster, "c"), add(cluster, "b", "12MiB")
+    for host in "ac":
+        cluster.cli("template", "create", host, "--host", host, "--size", "8MiB")
+        cluster.cli("vm", "create", f"on-{host}", "--host", host, "--template", host)
+    cluster.cli("migration", "pause", cluster.begin_slow_drain("--resume-within", "1h"))
+    a.freeze()
+    by_name = ("drain", "c", "--to", "b", "--dry-run")
+    wait_until(lambda: cluster.cli(*by_name, expect=None)["state"] == "fits", "room to be had")
+    assert cluster.cli("drain", "c")["destination"] == b.name

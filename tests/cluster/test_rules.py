@@ -1,7 +1,10 @@
 """Labels on VMs, and the rules that drains and rolls keep."""
 
+import os
+import signal
+
 import pytest
-from harness import DONE, FAILED, REFUSED
+from harness import DONE, FAILED, REFUSED, wait_until
 
 
 @pytest.fixture
@@ -101,3 +104,30 @@ def test_a_rule_that_is_set_during_a_roll_is_kept(cluster, fleet):
     held.unlink()
     fleet.wait_for("incomplete")
     assert fleet.steps()["oslo0"] == "skipped" and not fleet.moves()
+
+
+def lose(cluster, vm):
+    os.kill(cluster.vms()[vm]["pid"], signal.SIGKILL)
+    host = cluster.hosts[cluster.vms()[vm]["host"]]
+    wait_until(lambda: host.show()["vms_lost"], f"{vm} to be lost")
+
+
+@pytest.mark.parametrize("to", [(), ("--to", "oslo1")], ids=["placed", "named"])
+@pytest.mark.parametrize("but", [(), ("--except", "oslo0-0")], ids=["all", "except"])
+def test_a_lost_vm_keeps_no_other_on_its_host(cluster, fleet, to, but):
+    fleet.add_site("oslo", full=1, spares=1)
+    cluster.cli("vm", "label", "oslo0-0", "licence=usb")
+    cluster.cli("rule", "create", "dongle", "--stay", "licence=usb")
+    lose(cluster, "oslo0-0")
+    assert "no VM named" in cluster.cli.error(
+        "drain", "oslo0", *to, "--except", "x", "--ignore-rules"
+    )
+    done = cluster.cli("drain", "oslo0", *to, *but)
+    assert done["committed_vms"] and done["lost_vms"] == ["oslo0-0"]
+
+
+def test_nor_does_it_keep_another_away(cluster, databases):
+    lose(cluster, "oslo1-0")
+    cluster.cli("host", "cordon", "oslo2")
+    wait_until(lambda: cluster.cli("rule", "list")[0]["vms"] == ["oslo0-0"], "its host's report")
+    assert cluster.cli("drain", "oslo0")["destination"] == "oslo1"

@@ -59,6 +59,10 @@ def test_meanwhile_it_takes_no_vm(cluster, obstacle):
     id = cluster.begin("migrate", "v", "--to", "a", "--mode", "precopy", "--bandwidth", "1mbit")
     wait_until(a.copies, "the VM to be on its way")
     begin_stop(a)
+    assert (a.show()["state"], a.show()["closed_because"]) == (
+        "closed",
+        "the agent on a is stopping",
+    )
     assert "was stopped" in cluster.wait_for_migration(id, has_aborted)["reason"]
     assert "is stopping" in cluster.cli("migrate", "v", "--to", "a", expect=None)["reason"]
     creation = ("vm", "create", "w", "--host", "a", "--template", "web")

@@ -155,6 +155,14 @@ Result<Spawner> make_spawner(const AgentOptions& options, const HostClaim& claim
   return Spawner{guest_program(), claim, std::move(log)};
 }
 
+// Any other failure says nothing of the file.
+Status check_program(const std::string& host, const std::filesystem::path& program) {
+  if (::access(program.c_str(), X_OK) == 0 || (errno != ENOENT && errno != EACCES)) return ok();
+  return error(Code::kFailedPrecondition,
+               "host {} can start no VM, since {} is missing or may not be run; install it", host,
+               program.string());
+}
+
 records::Host record_of(const AgentOptions& options, const Ports& ports, const Orphans& orphans,
                         const FrameStore& store) {
   records::Host record;
@@ -423,7 +431,8 @@ Status run_agent(const AgentOptions& options) {
             guest_log(options),
             options.security,
             &unmade,
-            [&] { return state_folder.check_alone(); }};
+            [&] { return state_folder.check_alone(); },
+            [&, program = guest_program()] { return check_program(options.name, program); }};
   Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
   Cached<api::Census> census = census_of(host);
   ports.monitor().watch(host, migrations, census);

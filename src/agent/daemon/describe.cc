@@ -77,6 +77,7 @@ api::Host describe_identity(const std::string& name, const Security& keyring) {
 
 api::Host describe_host(const Host& host) {
   api::Host description = describe_identity(host.name(), host.security);
+  description.set_closed_because(message_of(host.check_able()));
   const Locked locked(host.lock);
   const FrameStore& store = host.store();
   description.mutable_labels()->insert(host.labels.begin(), host.labels.end());
@@ -87,6 +88,7 @@ api::Host describe_host(const Host& host) {
     description.set_frames_reserved(store.reserved());
     description.set_frames_peak(store.peak());
   }
+  description.set_frames_idle(host.hypervisor.idle_frames());
   description.set_store_path(
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());

@@ -24,6 +24,8 @@ api::Host OwnState::add_to(api::Host host) const {
   const MutexLock lock(mutex_);
   if (registry_answers_ && heard_) {
     host.MergeFrom(*heard_);
+    if (host.state() == api::Host::READY && !host.closed_because().empty())
+      host.set_state(api::Host::CLOSED);
   } else {
     host.set_state(api::Host::UNKNOWN);
   }

@@ -210,6 +210,7 @@ grpc::Status Service::GetCensus(Context* context, const api::Empty*, api::Census
 grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCheck* reply) {
   return serve(context, reply, [&] {
     const Migrations::History history = migrations_->history();
+    const Status program = host_->check_program();
     const MutexLock one_at_a_time(recounting_);
     Recount walk(host_->store());
     const Locked locked(host_->lock, /*background=*/true);
@@ -227,6 +228,7 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
     check.set_frames_mapped(recount.mapped);
     check.set_frames_leaked(recount.leaked);
     check.set_wrong_counts(recount.wrong);
+    if (!program.ok()) check.add_problems(message_of(program));
     if (recount.leaked > 0)
       check.add_problems(fmt::format("{} frames are in use but nothing maps them", recount.leaked));
     if (recount.wrong > 0)

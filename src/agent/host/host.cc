@@ -13,17 +13,24 @@ Status agent_is_stopping(const std::string& host) {
 
 Status Host::check_not_stopping() const { return stopping ? agent_is_stopping(name()) : ok(); }
 
+Status Host::check_able() const {
+  RETURN_IF_ERROR(check_program());
+  const Locked locked(lock);
+  return told_to_stop || stopping ? agent_is_stopping(name()) : ok();
+}
+
 Status Host::check_open() const {
   ASSIGN_OR_RETURN(const HostEntry entry, registry.host(name()));
   if (entry.cordoned) {
     return error(Code::kFailedPrecondition,
                  "host {0} is cordoned and takes no VMs; see `caravan host uncordon {0}`", name());
   }
+  RETURN_IF_ERROR(check_able());
   const Locked locked(lock);
-  if (told_to_stop || stopping) return agent_is_stopping(name());
-  if (drain.empty()) return ok();
+  if (drains.empty()) return ok();
   return error(Code::kFailedPrecondition,
-               "host {} is being drained by migration {} and takes no VMs", name(), drain);
+               "host {} is being drained by migration {} and takes no VMs", name(),
+               *drains.begin());
 }
 
 Result<std::shared_ptr<Vm>> Host::owned(const std::string& vm) const {

@@ -33,8 +33,10 @@ struct Host {
   Folder* const unmade = nullptr;  // For the notes of unmade_vms.h, if it keeps any.
   // Fails if another host uses the state folder. Call it without the lock.
   const std::function<Status()> check_alone = ok;
-  // The drain that is emptying this host, which takes no VMs meanwhile.
-  std::string drain GUARDED_BY(host_lock);
+  // Fails if no VM could be given a process. Call it without the lock.
+  const std::function<Status()> check_program = ok;
+  // The migrations that are draining this host, which takes no VMs meanwhile.
+  std::set<std::string> drains GUARDED_BY(host_lock);
   bool told_to_stop GUARDED_BY(host_lock) = false;  // VMs may still leave, but none may come.
   bool stopping GUARDED_BY(host_lock) = false;      // The agent would not see anything new through.
 
@@ -54,6 +56,8 @@ struct Host {
     registry_away = !answers;
   }
   Status check_not_stopping() const REQUIRES(host_lock);
+  // OK if the agent could run new VMs, whatever an operator has ordered.
+  Status check_able() const EXCLUDES(host_lock);
   // OK if the host takes new VMs.
   Status check_open() const EXCLUDES(host_lock);
 

@@ -62,8 +62,10 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
       host_,
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
                     destination.record.incarnation()},
-      group, request.drain());
-  launch(outbound, [outbound, destination, provisos] { outbound->run(destination, provisos); });
+      group, request.drain() || request.part_of_drain());
+  launch(outbound, [outbound, destination, provisos, skip = request.skip_if_silent()] {
+    outbound->run(destination, provisos, skip);
+  });
   return outbound->status();
 }
 

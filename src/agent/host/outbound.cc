@@ -23,6 +23,13 @@ size_t bulk_streams_for(const records::Migration& record) {
   return std::clamp<size_t>(pages / kPagesPerStream, 1, Link::kMaxBulkStreams);
 }
 
+// Whether nothing at all has come from the destination, and only the network has spoken, if that.
+bool may_be_cut_off(const Status& failure) {
+  const int number = errno_of(failure);
+  return absl::IsDeadlineExceeded(failure) || number == ETIMEDOUT || number == EHOSTUNREACH ||
+         number == ENETUNREACH;
+}
+
 }  // namespace
 
 Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
@@ -38,7 +45,7 @@ Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, b
   // So an account that is made from the record shows that it has no figures.
   record_.mutable_status()->clear_seconds();
   board_.post(record_.status());
-  if (drain_) host_.drain = id_;
+  if (drain_) host_.drains.insert(id_);
 }
 
 Outbound::Outbound(Host& host, const MigrationEntry& entry)
@@ -51,7 +58,7 @@ Outbound::Outbound(Host& host, const MigrationEntry& entry)
   report_recovery(entry, {});
 }
 
-void Outbound::run(const HostEntry& destination, const Provisos& provisos) {
+void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool skip_if_silent) {
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
   const Status opened = open(destination, provisos);
   const Result<std::shared_ptr<Carrier>> link = opened.ok() ? dial(destination) : opened;
@@ -61,10 +68,14 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos) {
   }
   if (!link.ok()) {
     const Locked locked(host_.lock);
-    // A destination that has not answered at all may only be cut off.
-    if (!opened.ok() || !absl::IsDeadlineExceeded(link.status()))
-      source_->tell(protocol::GiveUp{message_of(link.status()), protocol::Verdict::kRefused});
-    source_->first_link_failed(link.status());
+    const bool silent = opened.ok() && may_be_cut_off(link.status());
+    const Status why = opened.ok() ? error(link.status().code(), "cannot reach host {}: {}",
+                                           destination.record.name(), message_of(link.status()))
+                                   : opened;
+    skipped_ = silent && skip_if_silent;
+    if (!silent || skipped_)
+      source_->tell(protocol::GiveUp{message_of(why), protocol::Verdict::kRefused});
+    source_->first_link_failed(why);
   }
   driver_.plug_in(link.value_or(nullptr), [this]() REQUIRES(host_lock) { pass_fault_point(); });
   driver_.relink_with([this, destination] { return dial_again(destination); });
@@ -76,7 +87,7 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos) {
     settlement_.emplace(host_, record_, source_->rules());
     host_.lock.on_release([tables = source_->take_tables()] {});
     source_.reset();
-    if (host_.drain == id_) host_.drain.clear();
+    host_.drains.erase(id_);
   }
   if (!options_.dry_run()) settle();
 }
@@ -132,7 +143,7 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   } else if (!absl::IsDeadlineExceeded(link->status())) {
     source_->tell(protocol::DialFailed{tidy_text(message_of(link->status()))});
   }
-  return error(link->status().code(), "cannot reach host {}: {}", name, message_of(link->status()));
+  return *link;
 }
 
 // An open record is how everybody knows that a host may hold the only copy of a guest.
@@ -294,6 +305,7 @@ void Outbound::publish() {
   published_at_ = host_.lock.now();
   api::Migration status = source_->status();
   status.set_state(state);
+  if (state == api::Migration::REFUSED && skipped_) status.set_waits_for(api::Migration::LINK);
   if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
     status.set_wire_bytes(traffic->sent);
     status.set_reverse_wire_bytes(traffic->received);

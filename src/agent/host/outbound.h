@@ -22,7 +22,7 @@ class Outbound {
   // From here on the group is busy. `run` takes the migration to its end, in the calling thread.
   Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
       REQUIRES(host_lock);
-  void run(const HostEntry& destination, const Provisos& provisos);
+  void run(const HostEntry& destination, const Provisos& provisos, bool skip_if_silent);
   // Likewise `settle`, for one that an earlier agent left.
   Outbound(Host& host, const MigrationEntry& entry) REQUIRES(host_lock);
   void settle();
@@ -76,6 +76,7 @@ class Outbound {
   bool published_end_ GUARDED_BY(host_lock) = false;
   // What a refusal is to be reported as, once etcd has been asked.
   std::optional<api::Migration::State> refusal_ GUARDED_BY(host_lock);
+  bool skipped_ GUARDED_BY(host_lock) = false;  // A silent destination was not waited for.
   bool owes_word_ GUARDED_BY(host_lock) = false;
   uint32_t attempts_ = 0;  // Only one thread dials at a time.
   bool had_link_ = false;

@@ -7,7 +7,8 @@
 namespace caravan {
 
 void add_hosts(Scrape& scrape, const std::vector<api::Host>& hosts) {
-  for (const auto state : {api::Host::READY, api::Host::CORDONED, api::Host::UNREACHABLE}) {
+  for (const auto state :
+       {api::Host::READY, api::Host::CORDONED, api::Host::CLOSED, api::Host::UNREACHABLE}) {
     scrape.gauge("fleet_hosts", "The fleet's hosts, by their state.",
                  std::ranges::count(hosts, state, &api::Host::state),
                  {{"state", enum_name(state)}});

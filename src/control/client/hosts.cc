@@ -8,10 +8,22 @@
 namespace caravan {
 namespace {
 
+// Only its agent knows that a host is closed, and only the registry that it is cordoned.
+void set_state(api::Host& host, api::Host::State in_registry) {
+  const bool open = in_registry == api::Host::READY || in_registry == api::Host::CLOSED;
+  host.set_state(!open                           ? in_registry
+                 : host.closed_because().empty() ? api::Host::READY
+                                                 : api::Host::CLOSED);
+}
+
+uint64_t bytes_beside(const api::Host& host, uint64_t frames) {
+  return host.memory_cap_bytes() - std::min(frames * kPageBytes, host.memory_cap_bytes());
+}
+
 // Adds what the registry says of a host to `figures`, which are empty if there are none.
 api::Host with_figures(const api::Host& known, api::Host figures) {
   figures.set_name(known.name());
-  figures.set_state(known.state());
+  set_state(figures, known.state());
   figures.set_cordoned_by(known.cordoned_by());
   figures.set_cordon_reason(known.cordon_reason());
   figures.set_version(known.version());
@@ -27,9 +39,9 @@ api::Host with_figures(const api::Host& known, api::Host figures) {
 api::Host as_published(const HostEntry& entry) {
   api::Host host = entry.alive ? entry.figures : api::Host();
   host.set_name(entry.record.name());
-  host.set_state(!entry.alive     ? api::Host::UNREACHABLE
-                 : entry.cordoned ? api::Host::CORDONED
-                                  : api::Host::READY);
+  set_state(host, !entry.alive     ? api::Host::UNREACHABLE
+                  : entry.cordoned ? api::Host::CORDONED
+                                   : api::Host::READY);
   host.set_cordoned_by(entry.cordoned_by);
   host.set_cordon_reason(entry.cordon_reason);
   host.set_version(entry.record.version());
@@ -77,8 +89,12 @@ Result<api::Host> show_host(const Client& client, const std::string& name) {
 }
 
 uint64_t free_bytes(const api::Host& host) {
-  const uint64_t taken = (host.frames_used() + host.frames_reserved()) * kPageBytes;
-  return host.memory_cap_bytes() - std::min(taken, host.memory_cap_bytes());
+  return bytes_beside(host, host.frames_used() + host.frames_reserved());
+}
+
+uint64_t room_bytes(const api::Host& host) {
+  const uint64_t taken = host.frames_used() + host.frames_reserved();
+  return bytes_beside(host, taken - std::min(taken, host.frames_idle()));
 }
 
 }  // namespace caravan

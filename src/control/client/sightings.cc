@@ -260,6 +260,17 @@ Result<std::vector<Sighting>> look_for_names(const Client& client,
   return look_for(client, records);
 }
 
+Result<std::set<std::string>> names_of_lost(const Client& client,
+                                            const std::vector<records::Vm>& records) {
+  std::set<std::string> names;
+  if (records.empty()) return names;
+  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, records));
+  for (const Sighting& each : sightings) {
+    if (seems_lost(each)) names.insert(each.record.name());
+  }
+  return names;
+}
+
 Result<std::vector<Sighting>> survey(const Client& client, const std::vector<records::Vm>& records,
                                      size_t most_asked) {
   std::set<std::string_view> spanned;

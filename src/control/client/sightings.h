@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,8 +27,11 @@ Result<std::vector<Sighting>> look_for(const Client& client,
                                        const std::vector<records::Vm>& records);
 // The same by name. Whatever else calls a VM lost goes by this, and so agrees with a listing.
 Result<std::vector<Sighting>> look_for_names(const Client& client, const AgentClient::Names& names);
-// The same for `records` that are in the order of their names. If they have more than `most_asked`
-// owners, those that are at rest are taken as their agents last published them.
+// Those of `records` that are lost, wherever they are recorded by now.
+Result<std::set<std::string>> names_of_lost(const Client& client,
+                                            const std::vector<records::Vm>& records);
+// As `look_for`, for `records` that are in the order of their names. If they have more than
+// `most_asked` owners, those that are at rest are taken as their agents last published them.
 Result<std::vector<Sighting>> survey(const Client& client, const std::vector<records::Vm>& records,
                                      size_t most_asked);
 

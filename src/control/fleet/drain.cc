@@ -1,53 +1,23 @@
 #include "control/fleet/drain.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/units.h"
-#include "control/client/hosts.h"
 #include "control/client/migrations.h"
-#include "control/client/parallel.h"
+#include "control/client/sightings.h"
 #include "control/client/unsettled.h"
-#include "control/fleet/cordon.h"
+#include "control/fleet/layout.h"
+#include "control/fleet/neighbours.h"
 #include "control/fleet/placement.h"
 #include "control/fleet/rule_store.h"
-#include "control/fleet/site.h"
 #include "control/fleet/split.h"
 
 namespace caravan {
 namespace {
 
 using api::Migration;
-
-// Published figures may be a few seconds old, so the best few neighbours are asked for theirs.
-constexpr size_t kShortList = 12;
-
-Result<Fleet> candidates_for(const Client& client, const DrainOrder& order) {
-  ASSIGN_OR_RETURN(Fleet site, read_neighbourhood(client, order.source));
-  site.erase(order.source);
-  return site;
-}
-
-Result<std::vector<api::Host>> neighbours_for(const Client& client, const DrainOrder& order,
-                                              const api::Census& group,
-                                              const std::set<std::string>& left_out) {
-  ASSIGN_OR_RETURN(Fleet candidates, candidates_for(client, order));
-  std::vector<api::Host> hosts;
-  for (auto& [name, host] : candidates) {
-    if (!left_out.contains(name)) hosts.push_back(std::move(host));
-  }
-  rank(hosts, group, order.source);
-
-  std::vector<api::Host> best(hosts.begin(), hosts.begin() + std::min(hosts.size(), kShortList));
-  best = map_in_parallel(best, [&](const api::Host& host) {
-    return host.state() == api::Host::READY ? ask_agent(client, host) : host;
-  });
-  std::ranges::move(best, hosts.begin());
-  rank(hosts, group, order.source);
-  return hosts;
-}
 
 // A roll gives these reasons too, so they name each command in full.
 std::string why_none_fits(const DrainOrder& order, const api::Placement& placement) {
@@ -91,7 +61,7 @@ Result<Migration> refuse(const Client& client, const std::string& source,
   }
   if (request.options().dry_run()) return status;
   RETURN_IF_ERROR(client.registry().close_migration(status, /*overwrite=*/false));
-  const Deed deed{request.drain() ? "drain" : "migrate",
+  const Deed deed{request.drain() || request.part_of_drain() ? "drain" : "migrate",
                   fmt::format("{} VMs", status.vms_size()),
                   status.id(),
                   {source, request.destination()},
@@ -120,27 +90,46 @@ Bindings movers_among(Bindings bindings, const api::StartMigrationRequest& reque
   return bindings;
 }
 
+Bindings bindings_among(Bindings bindings, const VmNames& vms) {
+  std::erase_if(bindings, [&](const Binding& each) { return !vms.contains(each.vm); });
+  return bindings;
+}
+
+// A lost VM goes nowhere anyway, and its agent no longer knows its name.
+Status forget_lost(const Client& client, const std::string& source,
+                   api::StartMigrationRequest& request) {
+  if (!request.drain() || request.vms().empty()) return ok();
+  ASSIGN_OR_RETURN(std::vector<records::Vm> staying, client.registry().vms_on(source));
+  std::erase_if(staying, [&](const records::Vm& vm) { return moves(request, vm.name()); });
+  ASSIGN_OR_RETURN(const VmNames lost, names_of_lost(client, staying));
+  auto& names = *request.mutable_vms();
+  names.erase(std::remove_if(names.begin(), names.end(),
+                             [&](const std::string& vm) { return lost.contains(vm); }),
+              names.end());
+  return ok();
+}
+
 Result<Migration> refuse_by_rule(const Client& client, const std::string& source,
                                  const api::StartMigrationRequest& request,
                                  const std::string& obstacle) {
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, client.registry().vms_on(source));
-  std::vector<std::string> staying;
-  for (const records::Vm& vm : vms) {
-    if (!moves(request, vm.name())) staying.push_back(vm.name());
-  }
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(source));
-  ASSIGN_OR_RETURN(const api::Census group, agent.survey(staying));
-  return refuse(client, source, request, group,
+  ASSIGN_OR_RETURN(const api::Census all, agent.survey({}));
+  VmNames movers = names_in(all);
+  std::erase_if(movers, [&](const std::string& vm) { return !moves(request, vm); });
+  return refuse(client, source, request, part_of(all, movers),
                 obstacle +
                     "; see `caravan rule list`; `caravan drain` and `caravan migrate` can leave "
                     "that VM out, or take --ignore-rules");
 }
 
-// Waits for the destination's answer, for as long as the caller does.
+// Waits for the destination's answer, for as long as the caller does. One that is suspended has no
+// guests to show until it has been admitted.
 Result<Migration> await_answer(const Client& client, const Migration& started,
                                const GivenUp& given_up) {
   return watch_migration(client, started, [&](const Migration& latest) {
-    return latest.state() == Migration::ADMITTING && check_not_given_up(given_up).ok();
+    const bool unanswered = latest.state() == Migration::ADMITTING ||
+                            (latest.waits_for() == Migration::LINK && latest.guests().empty());
+    return unanswered && check_not_given_up(given_up).ok();
   });
 }
 
@@ -157,117 +146,155 @@ Result<Migration> await_record(const Client& client, const Migration& started, C
   });
 }
 
-// All groups start before any is followed, so that none depends on the caller staying.
-Status start_groups(const Client& client, const DrainOrder& whole, const api::Placement& placement,
-                    std::vector<Migration>& started) {
-  for (const api::Placement::Group& group : placement.split()) {
-    api::StartMigrationRequest request;
-    request.set_destination(group.destination());
-    *request.mutable_vms() = group.vms();
-    *request.mutable_options() = whole.options;
-    ASSIGN_OR_RETURN(Migration status, start_migration(client, whole.source, request,
-                                                       whole.ignore_rules, whole.given_up));
-    started.push_back(std::move(status));
-  }
-  bool admitted = false;
-  for (Migration& status : started) {
-    ASSIGN_OR_RETURN(status, await_answer(client, status, whole.given_up));
-    admitted |= status.state() != Migration::REFUSED && status.state() != Migration::ADMITTING &&
-                !whole.options.dry_run();
-  }
-  return admitted ? take_cordon(client, whole.source) : ok();
-}
+// Finds hosts for a drain's VMs. What a neighbour does not admit is offered to the others.
+class Placer {
+ public:
+  Placer(const Client& client, const DrainOrder& order, const api::Census& group,
+         const RuleMap& rules)
+      : client_(client), order_(order), group_(group), rules_(rules), rest_(group) {}
 
-Result<std::vector<Migration>> start_split(const Client& client, const DrainOrder& whole,
-                                           const api::Placement& placement) {
-  std::vector<Migration> started;
-  const Status status = start_groups(client, whole, placement, started);
-  if (status.ok()) return started;
-  if (started.empty() || whole.options.dry_run() || is_unsettled(status)) return status;
-  return unsettled(whole.source,
-                   fmt::format("{}; but {} of the groups had started, and go on: see `caravan "
-                               "migration list --host {}`",
-                               message_of(status), started.size(), whole.source));
-}
-
-Result<PlacedDrain> place(const Client& client, const DrainOrder& order, const api::Census& group,
-                          const Bindings& bound, const RuleMap& rules) {
-  PlacedDrain drain;
-  // Then the destination makes no difference.
-  if (group.guests().empty() || !why_held(bound).empty()) {
-    ASSIGN_OR_RETURN(drain.migrations.emplace_back(), offer_drain(client, order, ""));
-    return drain;
+  Result<PlacedDrain> run() && {
+    const Status status = place();
+    const size_t started = drain_.migrations.size();
+    if (status.ok()) return std::move(drain_);
+    if (started == 0 || order_.options.dry_run() || is_unsettled(status)) return status;
+    return unsettled(order_.source,
+                     fmt::format("{}; but {} of the groups had started, and go on: see `caravan "
+                                 "migration list --host {}`",
+                                 message_of(status), started, order_.source));
   }
 
-  // Admission is atomic, so of two drains that race for a host's room, one is refused and goes on.
-  std::set<std::string> refusers;
-  std::vector<api::Placement::Candidate> refusals;
-  const auto rule_out = [&](const api::Host& host, const std::string& reason) {
-    refusers.insert(host.name());
-    refusals.push_back(assess(group, host));
-    refusals.back().set_fits(false);
-    refusals.back().set_reason(reason);
-  };
-  const auto is_barred = [&](const api::Host& host) {
-    const std::string barred = rules.why_barred(bound, host.name());
-    if (!barred.empty()) rule_out(host, barred);
-    return !barred.empty();
-  };
-  const auto propose = [&](const std::set<std::string>& left_out) -> Result<Split> {
-    ASSIGN_OR_RETURN(drain.neighbours, neighbours_for(client, order, group, left_out));
-    Split proposal = propose_split(group, drain.neighbours, bound, rules);
-    return proposal.size() > 1 ? proposal : Split();
-  };
-  std::vector<api::Host> hosts;
-  Split split;
-  while (drain.migrations.empty()) {
-    ASSIGN_OR_RETURN(hosts, neighbours_for(client, order, group, refusers));
-    std::erase_if(hosts, is_barred);
-    drain.neighbours = hosts;
-    if (hosts.empty() || !assess(group, hosts.front()).fits()) break;
-    if (headroom_with(group, hosts.front()).cover() <
-        (order.split || order.options.dry_run() ? 1 : kExpectedGrowth)) {
-      ASSIGN_OR_RETURN(split, propose(refusers));
-      if (order.split && !split.empty()) break;
+ private:
+  Status place() {
+    while (!rest_.guests().empty()) {
+      ASSIGN_OR_RETURN(const Split plan, make_plan());
+      if (!plan.empty()) {
+        RETURN_IF_ERROR(offer(plan));
+      } else if (!second_round_ && neighbours_.pardon_silent()) {
+        second_round_ = patient_ = true;
+      } else {
+        break;
+      }
     }
-    ASSIGN_OR_RETURN(const Migration answer, offer_drain(client, order, hosts.front().name()));
-    if (answer.state() != Migration::REFUSED) {
-      drain.migrations.push_back(answer);
-    } else {
-      split.clear();
-      rule_out(hosts.front(), "it refused: " + answer.reason());
+    drain_.neighbours = neighbours_.as_last_seen();
+    drain_.placement = neighbours_.describe(/*refusals_first=*/!placed_whole());
+    const Split& shown = admitted_.size() > 1 ? admitted_ : proposal_;
+    drain_.placement.mutable_split()->Add(shown.begin(), shown.end());
+    if (rest_.guests().empty()) return ok();
+    api::Placement::Group unplaced;
+    for (const std::string& vm : names_in(rest_)) unplaced.add_vms(vm);
+    ASSIGN_OR_RETURN(Migration refusal, refuse(client_, order_.source, request_of(unplaced), rest_,
+                                               why_none_fits(order_, drain_.placement)));
+    drain_.migrations.push_back(std::move(refusal));
+    return ok();
+  }
+
+  bool placed_whole() const { return rest_.guests().empty() && admitted_.size() == 1; }
+
+  // Where to offer the VMs that have no host yet. It is empty if there is nowhere.
+  Result<Split> make_plan() {
+    const VmNames vms = names_in(rest_);
+    const Bindings bound = bindings_among(rules_.on(order_.source), vms);
+    ASSIGN_OR_RETURN(const auto fitting, neighbours_.fitting(rest_, bound));
+    const double enough = order_.split || order_.options.dry_run() ? 1 : kExpectedGrowth;
+    proposal_.clear();
+    if (fitting.empty() || headroom_with(rest_, fitting.front()).cover() < enough) {
+      ASSIGN_OR_RETURN(proposal_,
+                       neighbours_.divide(rest_, bound, /*last_resort=*/fitting.empty()));
     }
+    if (order_.split && !proposal_.empty()) return proposal_;
+    if (fitting.empty()) return Split();
+    if (!second_round_)
+      patient_ = !order_.split && fitting.size() == 1 && !neighbours_.any_silent();
+    api::Placement::Group all;
+    all.set_destination(fitting.front().name());
+    all.mutable_vms()->Add(vms.begin(), vms.end());
+    all.set_need_bytes(need_bytes(rest_, fitting.front()));
+    all.set_tight(headroom_with(rest_, fitting.front()).is_tight());
+    return Split{all};
   }
 
-  auto& candidates = *drain.placement.mutable_candidates();
-  if (drain.migrations.empty()) candidates.Add(refusals.begin(), refusals.end());
-  for (const api::Host& host : hosts) candidates.Add(assess(group, host));
-  if (!drain.migrations.empty()) {
-    candidates.Add(refusals.begin(), refusals.end());
-  } else if (split.empty()) {
-    ASSIGN_OR_RETURN(split, propose({}));
+  api::StartMigrationRequest request_of(const api::Placement::Group& part) const {
+    api::StartMigrationRequest request = request_for(order_, part.destination());
+    request.set_skip_if_silent(!patient_);
+    if (part.vms_size() == group_.guests_size()) return request;
+    request.set_drain(false);
+    request.set_part_of_drain(true);
+    *request.mutable_vms() = part.vms();
+    return request;
   }
-  drain.placement.mutable_split()->Add(split.begin(), split.end());
-  if (!drain.migrations.empty()) return drain;
 
-  if (order.split && !split.empty()) {
-    ASSIGN_OR_RETURN(drain.migrations, start_split(client, order, drain.placement));
-  } else {
-    ASSIGN_OR_RETURN(drain.migrations.emplace_back(),
-                     refuse(client, order.source, request_for(order, ""), group,
-                            why_none_fits(order, drain.placement)));
+  // An agent checks this for one group, but by then the others would have started.
+  Status check_none_moves() const {
+    ASSIGN_OR_RETURN(const AgentClient agent, client_.agent(order_.source));
+    const VmNames names = names_in(rest_);
+    ASSIGN_OR_RETURN(const AgentClient::Vms vms, agent.list_vms({names.begin(), names.end()}));
+    for (const api::Vm& vm : vms) {
+      if (vm.migration().empty()) continue;
+      return error(Code::kFailedPrecondition,
+                   "VM {} is in migration {}; try again when that is over", vm.name(),
+                   vm.migration());
+    }
+    return ok();
   }
-  return drain;
-}
+
+  // All parts start before any is followed, so that none depends on the caller staying. Admission
+  // is atomic, so of two drains that race for a host's room, one is refused and goes on.
+  Status offer(const Split& plan) {
+    if (plan.size() > 1) RETURN_IF_ERROR(check_none_moves());
+    std::vector<Migration>& started = drain_.migrations;
+    size_t next = started.size();
+    for (const api::Placement::Group& part : plan) {
+      ASSIGN_OR_RETURN(Migration status,
+                       start_migration(client_, order_.source, request_of(part),
+                                       order_.ignore_rules, order_.given_up, order_.before_start));
+      started.push_back(std::move(status));
+    }
+    VmNames refused;
+    for (const api::Placement::Group& part : plan) {
+      ASSIGN_OR_RETURN(const Migration answer,
+                       await_answer(client_, started[next], order_.given_up));
+      const VmNames vms(part.vms().begin(), part.vms().end());
+      if (answer.state() != Migration::REFUSED) {
+        started[next++] = answer;
+        admitted_.push_back(part);
+        if (order_.options.dry_run()) neighbours_.pretend(part.destination(), part_of(group_, vms));
+        continue;
+      }
+      started.erase(started.begin() + next);
+      refused.insert(vms.begin(), vms.end());
+      neighbours_.note_refusal(part.destination(), answer, part_of(group_, vms),
+                               /*of_a_part=*/plan.size() > 1);
+    }
+    patient_ = false;
+    rest_ = part_of(group_, refused);
+    return ok();
+  }
+
+  const Client& client_;
+  const DrainOrder& order_;
+  const api::Census& group_;
+  const RuleMap& rules_;
+  Neighbours neighbours_{client_, order_.source, rules_};
+  api::Census rest_;  // The VMs that no host has admitted.
+  Split admitted_;
+  Split proposal_;
+  // Silent neighbours get a second round. Only one offer waits, so that many cost no more than one.
+  bool second_round_ = false;
+  bool patient_ = false;
+  PlacedDrain drain_;
+};
 
 }  // namespace
 
 Result<Migration> start_migration(const Client& client, const std::string& source,
                                   const api::StartMigrationRequest& request, bool ignore_rules,
-                                  const GivenUp& given_up) {
+                                  const GivenUp& given_up, const BeforeStart& before_start) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(source));
   // All that can take long comes before the last look at the turns and at the caller.
   RETURN_IF_ERROR(agent.get_host().status());
+  api::StartMigrationRequest of_the_living = request;
+  RETURN_IF_ERROR(forget_lost(client, source, of_the_living));
   const auto movers = [&](Bindings all) { return movers_among(std::move(all), request); };
   while (true) {
     ASSIGN_OR_RETURN(Clearance clearance,
@@ -280,8 +307,9 @@ Result<Migration> start_migration(const Client& client, const std::string& sourc
     ASSIGN_OR_RETURN(const bool stands, clearance.stands());
     RETURN_IF_ERROR(check_not_given_up(given_up));
     if (!current || !stands) continue;
-    api::StartMigrationRequest provided = request;
+    api::StartMigrationRequest provided = of_the_living;
     provided.mutable_provisos()->insert(clearance.provisos.begin(), clearance.provisos.end());
+    if (before_start) RETURN_IF_ERROR(before_start(provided));
     ASSIGN_OR_RETURN(const Migration started, agent.start_migration(provided));
     if (request.options().dry_run()) clearance.source_turn.reset();  // It gets no record.
     if (!clearance.source_turn && !clearance.turn) return started;
@@ -296,17 +324,24 @@ Result<Migration> offer_drain(const Client& client, const DrainOrder& order,
                               const std::string& destination) {
   ASSIGN_OR_RETURN(const Migration started,
                    start_migration(client, order.source, request_for(order, destination),
-                                   order.ignore_rules, order.given_up));
+                                   order.ignore_rules, order.given_up, order.before_start));
   return await_answer(client, started, order.given_up);
 }
 
 Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(order.source));
   RETURN_IF_ERROR(source.get_host().status());  // A silent agent is found out sooner so.
-  ASSIGN_OR_RETURN(const api::Census group, source.survey(order.staying));
+  api::StartMigrationRequest request = request_for(order, "");
+  RETURN_IF_ERROR(forget_lost(client, order.source, request));
+  ASSIGN_OR_RETURN(const api::Census group,
+                   source.survey({request.vms().begin(), request.vms().end()}));
   ASSIGN_OR_RETURN(const RuleMap rules, order.ignore_rules ? RuleMap() : read_rule_map(client));
-  const Bindings bound = movers_among(rules.on(order.source), request_for(order, ""));
-  return place(client, order, group, bound, rules);
+  const VmNames vms = names_in(group);
+  if (!vms.empty() && why_held(bindings_among(rules.on(order.source), vms)).empty())
+    return Placer(client, order, group, rules).run();
+  PlacedDrain drain;  // The destination makes no difference.
+  ASSIGN_OR_RETURN(drain.migrations.emplace_back(), offer_drain(client, order, ""));
+  return drain;
 }
 
 }  // namespace caravan

@@ -13,6 +13,9 @@
 
 namespace caravan {
 
+// Sees each request just before an agent does, and may change it. An error stops it.
+using BeforeStart = std::function<Status(api::StartMigrationRequest&)>;
+
 struct DrainOrder {
   std::string source;
   std::vector<std::string> staying;
@@ -20,12 +23,14 @@ struct DrainOrder {
   bool split = false;  // If no single host fits, or only tightly, move separate groups.
   bool ignore_rules = false;
   GivenUp given_up;  // Once it says so, nothing more is started or waited for.
+  BeforeStart before_start;
 };
 
 // Has the source's agent start it, unless a rule forbids that. Then it is REFUSED, like any other.
 Result<api::Migration> start_migration(const Client& client, const std::string& source,
                                        const api::StartMigrationRequest& request,
-                                       bool ignore_rules = false, const GivenUp& given_up = {});
+                                       bool ignore_rules = false, const GivenUp& given_up = {},
+                                       const BeforeStart& before_start = {});
 
 struct PlacedDrain {
   api::Placement placement;
@@ -34,7 +39,8 @@ struct PlacedDrain {
   std::vector<api::Host> neighbours;  // As they were last seen.
 };
 
-// Tries the source's neighbours, the best first, until one admits the group.
+// Tries the source's neighbours, the best first, until the group or each of its parts is admitted.
+// A silent neighbour is waited for only when no other will do.
 Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order);
 
 // Starts the drain towards one host, and waits for that host's answer.

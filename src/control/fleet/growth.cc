@@ -39,7 +39,7 @@ Headroom headroom_of(const api::Host& host, uint64_t need_bytes, uint64_t unshar
   for (const api::Template& image : host.templates()) {
     if (image.held()) vm_frames = less(vm_frames, image.frames());
   }
-  return Headroom{free_bytes(host), less(host.vm_pages(), vm_frames) * kPageBytes}.with(
+  return Headroom{room_bytes(host), less(host.vm_pages(), vm_frames) * kPageBytes}.with(
       need_bytes, unshared_bytes);
 }
 

@@ -46,7 +46,8 @@ const std::string& site_of(const api::Host& host) {
 }
 
 bool takes_vms(const api::Host& host) {
-  return host.state() == api::Host::READY && check_same_api(host.name(), host.version()).ok();
+  return host.state() == api::Host::READY && host.closed_because().empty() &&
+         check_same_api(host.name(), host.version()).ok();
 }
 
 uint64_t most_frames_lacking(const Pool& pool, const api::Host& host) {
@@ -70,7 +71,7 @@ api::Placement::Candidate assess(const api::Census& group, const api::Host& host
   api::Placement::Candidate candidate;
   candidate.set_host(host.name());
   const uint64_t need = need_bytes(group, host);
-  const uint64_t room = free_bytes(host);
+  const uint64_t room = room_bytes(host);
   candidate.set_need_bytes(need);
   candidate.set_linked_bytes(need_bytes(group, api::Host()) - need);
   if (host.state() == api::Host::UNREACHABLE) {
@@ -82,10 +83,11 @@ api::Placement::Candidate assess(const api::Census& group, const api::Host& host
     candidate.set_reason(message_of(same));
     return candidate;
   }
-  candidate.set_fits(host.state() == api::Host::READY && need <= room);
+  candidate.set_fits(takes_vms(host) && need <= room);
   const Headroom left = headroom_with(group, host);
   candidate.set_tight(candidate.fits() && left.is_tight());
   candidate.set_reason(host.state() == api::Host::CORDONED ? "it is cordoned"
+                       : !host.closed_because().empty()    ? host.closed_because()
                        : need <= room                      ? format_headroom(left)
                                                            : format_bytes(need - room) + " short");
   return candidate;
@@ -93,11 +95,15 @@ api::Placement::Candidate assess(const api::Census& group, const api::Host& host
 
 Rating rate(const api::Census& group, const api::Host& host, const std::string& source) {
   const uint64_t need = need_bytes(group, host);
-  const uint64_t room = free_bytes(host);
+  const uint64_t room = room_bytes(host);
   const uint64_t shortfall = need - std::min(need, room);
   const bool usable = check_same_api(host.name(), host.version()).ok();
-  return {usable ? host.state() : api::Host::UNREACHABLE,
+  const bool closed = host.state() == api::Host::READY && !host.closed_because().empty();
+  return {!usable  ? api::Host::UNREACHABLE
+          : closed ? api::Host::CLOSED
+                   : host.state(),
           shortfall,
+          need > free_bytes(host),
           headroom_with(group, host).risk(),
           need,
           host.frames_reserved() > 0,

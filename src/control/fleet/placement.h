@@ -54,10 +54,11 @@ uint64_t most_frames_lacking(const api::Census::Pool& pool, const api::Host& hos
 // What the host would have left for growth, with the group on it.
 Headroom headroom_with(const api::Census& group, const api::Host& host);
 
-// How a host stands as the destination; less is better. The best one fits, leaves room for growth,
-// needs the least sent, takes no other drain, and has the most room. Near ties fall differently for
-// each `source`, so that drains which start together spread out.
-using Rating = std::tuple<api::Host::State, uint64_t, uint32_t, uint64_t, bool, uint64_t, uint64_t>;
+// How a host stands as the destination; less is better. The best one fits, makes nothing give
+// way, leaves room for growth, needs the least sent, takes no other drain, and has the most room.
+// Near ties fall differently for each `source`, so that drains which start together spread out.
+using Rating =
+    std::tuple<api::Host::State, uint64_t, bool, uint32_t, uint64_t, bool, uint64_t, uint64_t>;
 Rating rate(const api::Census& group, const api::Host& host, const std::string& source);
 // Sorts hosts by it.
 void rank(std::vector<api::Host>& hosts, const api::Census& group, const std::string& source);

@@ -1,5 +1,6 @@
 #include "control/fleet/placement.h"
 
+#include <random>
 #include <set>
 
 #include "base/testing.h"
@@ -165,6 +166,119 @@ TEST(Split, PartsATemplatesGuestsBeforeItPartsClones) {
   ASSERT_THAT(split, SizeIs(3));
   EXPECT_THAT(split[1].vms(), ElementsAre("db-0", "replica"));
   EXPECT_THAT(split[2].vms(), ElementsAre("db-1"));
+}
+
+// Up to four families of up to three guests, of two templates.
+class RandomSplit {
+ public:
+  explicit RandomSplit(uint32_t seed) : random_(seed) {
+    for (const char* name : {"t", "u"}) add_pool(name, draw(0, 100));
+    for (int family = 0, families = draw(2, 4); family < families; ++family) {
+      const int image = draw(0, 1);
+      const int size = group.guests_size() < 5 ? draw(1, 3) : 1;
+      if (size > 1) add_pool("", draw(1, 200));
+      for (int i = 0; i < size; ++i) {
+        api::Census::Guest& guest = *group.add_guests();
+        guest.set_name(std::to_string(family_of_.size()));
+        guest.set_private_pages(draw(10, 150));
+        guest.set_pages(draw(450, 600));
+        guest.add_shares()->set_pool(image);
+        if (size > 1) guest.add_shares()->set_pool(group.pools_size() - 1);
+        family_of_.push_back(family);
+      }
+    }
+    for (int i = draw(2, 3); i > 0; --i)
+      hosts.push_back(host_with(std::to_string(hosts.size()), draw(300, 850)));
+  }
+
+  bool fits(const std::vector<int>& host_of) const {
+    std::vector<uint64_t> frames(hosts.size());
+    std::set<std::pair<int, uint32_t>> sent;
+    for (int guest = 0; guest < group.guests_size(); ++guest) {
+      const int host = host_of[guest];
+      frames.at(host) += group.guests(guest).private_pages();
+      for (const auto& share : group.guests(guest).shares()) {
+        if (sent.emplace(host, share.pool()).second)
+          frames[host] += group.pools(share.pool()).frames();
+      }
+      if (hosts[host].frames_used() + frames[host] > 1000) return false;
+    }
+    return true;
+  }
+
+  bool keeps_clones(const std::vector<int>& host_of) const {
+    for (size_t i = 1; i < host_of.size(); ++i) {
+      if (family_of_[i] == family_of_[i - 1] && host_of[i] != host_of[i - 1]) return false;
+    }
+    return true;
+  }
+
+  // Tries every host for each guest after those of `host_of`.
+  bool has_a_way(bool with_clones, std::vector<int> host_of = {}) const {
+    if (host_of.size() == family_of_.size())
+      return fits(host_of) && (!with_clones || keeps_clones(host_of));
+    for (host_of.push_back(0); host_of.back() < std::ssize(hosts); ++host_of.back()) {
+      if (has_a_way(with_clones, host_of)) return true;
+    }
+    return false;
+  }
+
+  api::Census group;
+  std::vector<api::Host> hosts;
+
+ private:
+  int draw(int least, int most) { return least + static_cast<int>(random_() % (most - least + 1)); }
+
+  void add_pool(const std::string& name, uint64_t frames) {
+    api::Census::Pool& pool = *group.add_pools();
+    pool.set_name(name);
+    pool.set_is_template(!name.empty());
+    pool.set_frames(frames);
+  }
+
+  std::mt19937 random_;
+  std::vector<int> family_of_;
+};
+
+TEST(Split, IsFoundIfAnyFitsAndKeepsClonesTogetherIfAnyDoes) {
+  std::map<std::pair<bool, bool>, int> cases;
+  for (uint32_t seed = 1; seed <= 2000; ++seed) {
+    const RandomSplit drain(seed);
+    const bool any = drain.has_a_way(/*with_clones=*/false);
+    const bool whole = drain.has_a_way(/*with_clones=*/true);
+    ++cases[{any, whole}];
+    const Split split = propose_split(drain.group, drain.hosts);
+    EXPECT_EQ(!split.empty(), any) << "seed " << seed;
+    if (split.empty()) continue;
+    std::vector host_of(drain.group.guests_size(), -1);
+    for (const auto& part : split) {
+      for (const std::string& vm : part.vms())
+        EXPECT_EQ(std::exchange(host_of[std::stoi(vm)], std::stoi(part.destination())), -1);
+    }
+    EXPECT_TRUE(drain.fits(host_of)) << "seed " << seed;
+    EXPECT_EQ(drain.keeps_clones(host_of), whole) << "seed " << seed;
+  }
+  EXPECT_THAT(cases,
+              testing::AllOf(SizeIs(3), testing::Each(testing::Pair(testing::_, testing::Gt(50)))));
+}
+
+TEST(Split, ASearchThatCanFindNothingEnds) {
+  EXPECT_THAT(propose_split(family_of("vm", 1000, 10), std::vector(9, host_with("a", 0))),
+              IsEmpty());
+}
+
+api::Host giving_way(api::Host host, uint64_t frames) {
+  host.set_frames_idle(frames);
+  return host;
+}
+
+TEST(Placement, CountsWhatWouldGiveWayButPrefersWhatIsFree) {
+  EXPECT_FALSE(assess(herd(), giving_way(host_with("a", 900), 649)).fits());
+  const api::Host idle = giving_way(host_with("idle", 900), 900);
+  EXPECT_TRUE(assess(herd(), idle).fits());
+  EXPECT_THAT(ranked({idle, host_with("free", 250)}), ElementsAre("free", "idle"));
+  EXPECT_THAT(propose_split(herd(), {idle, host_with("a", 500), host_with("b", 500)}), SizeIs(2));
+  EXPECT_THAT(propose_split(herd(), {idle, host_with("a", 500)}), SizeIs(1));
 }
 
 TEST(Split, KeepsVmsApartThatARuleDoes) {

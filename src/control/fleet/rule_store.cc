@@ -3,8 +3,10 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/random.h"
+#include "control/client/sightings.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 
@@ -29,17 +31,37 @@ Status validate_rule(const api::Rule& rule, const std::string& key) {
   return check_name("rule", rule.name());
 }
 
-// `find_vms` gives VMs with the host at which each is to be counted.
-template <typename FindVms>
-Result<RuleMap> map_rules(Store& store, const std::vector<api::Rule>& rules,
-                          const FindVms& find_vms) {
+// Each of `vms` names the host at which it is to be counted. A lost VM binds nothing, but losses
+// are looked for only on the hosts that are `suspect`.
+Result<RuleMap> map_rules(const Client& client, const std::vector<api::Rule>& rules,
+                          const std::vector<records::Vm>& vms,
+                          const std::set<std::string>& suspect) {
+  ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), vms));
+  const auto bindings = [&](const records::Vm& vm) {
+    return bindings_of(vm.name(), labels.at(vm.name()), rules);
+  };
+  std::vector<records::Vm> doubtful;
+  for (const records::Vm& vm : vms) {
+    if (suspect.contains(vm.host()) && !bindings(vm).empty()) doubtful.push_back(vm);
+  }
+  ASSIGN_OR_RETURN(const std::set<std::string> lost, names_of_lost(client, doubtful));
   RuleMap map;
-  if (rules.empty()) return map;
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, find_vms());
-  ASSIGN_OR_RETURN(const auto labels, read_labels(store, vms));
-  for (const records::Vm& vm : vms)
-    map.add(vm.host(), bindings_of(vm.name(), labels.at(vm.name()), rules));
+  for (const records::Vm& vm : vms) {
+    if (!lost.contains(vm.name())) map.add(vm.host(), bindings(vm));
+  }
   return map;
+}
+
+// This asks only the agents that have told of a loss.
+Result<RuleMap> map_fleet(const Client& client, const std::vector<api::Rule>& rules) {
+  if (rules.empty()) return RuleMap();
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
+  std::set<std::string> bereft;
+  for (const HostEntry& host : hosts) {
+    if (host.alive && host.figures.vms_lost() > 0) bereft.insert(host.record.name());
+  }
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, client.registry().vms());
+  return map_rules(client, rules, vms, bereft);
 }
 
 // Whether the source may yet run the VM again, whatever etcd says of its owner just now.
@@ -174,8 +196,7 @@ Result<RuleList> list_rules(Store& store) {
 
 Result<RuleList> describe_rules(const Client& client) {
   ASSIGN_OR_RETURN(RuleList list, list_rules(client.store()));
-  ASSIGN_OR_RETURN(const RuleMap map,
-                   map_rules(client.store(), list.rules, [&] { return client.registry().vms(); }));
+  ASSIGN_OR_RETURN(const RuleMap map, map_fleet(client, list.rules));
   for (api::Rule& rule : list.rules) rule = map.describe(rule);
   return list;
 }
@@ -188,13 +209,14 @@ Result<std::vector<api::Rule>> read_rules(Store& store) {
 
 Result<RuleMap> read_rule_map(const Client& client) {
   ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
-  return map_rules(client.store(), rules, [&] { return client.registry().vms(); });
+  return map_fleet(client, rules);
 }
 
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host) {
   ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
-  return map_rules(client.store(), rules,
-                   [&] { return vms_on_or_bound_for(client.registry(), host); });
+  if (rules.empty()) return RuleMap();
+  ASSIGN_OR_RETURN(const auto vms, vms_on_or_bound_for(client.registry(), host));
+  return map_rules(client, rules, vms, {host});
 }
 
 Result<bool> Clearance::stands() const {

@@ -30,7 +30,8 @@ Result<std::vector<api::Rule>> read_rules(Store& store);
 // ones has started its migration, or will read them again, or is refused.
 Status put_in_force(Store& store);
 
-// Of the whole fleet, to plan by. Without rules, this and the next cost one small read.
+// Of the whole fleet, to plan by. This and the next leave lost VMs out, and cost one small read if
+// there are no rules.
 Result<RuleMap> read_rule_map(const Client& client);
 // Of one host, with the VMs that are on their way to it, and those that it may yet take back.
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host);

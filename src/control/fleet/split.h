@@ -11,9 +11,10 @@ namespace caravan {
 
 using Split = std::vector<api::Placement::Group>;
 
-// Of the divisions among the ready ones of `hosts` that leave about the most room for growth, this
-// is the one that keeps the most sharing. It may have a single part. It is empty if nothing fits,
-// or not without breaking a rule. `bound` are the group's.
+// A division among those of `hosts` that take VMs. It parts clones only if no other fits. Of those
+// that leave about the most room for growth, it is the one that keeps the most sharing. It may have
+// a single part. It is empty if nothing fits, or not without breaking a rule. `bound` are the
+// group's.
 Split propose_split(const api::Census& group, std::vector<api::Host> hosts,
                     const Bindings& bound = {}, const RuleMap& rules = {});
 

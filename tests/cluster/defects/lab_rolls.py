@@ -114,10 +114,6 @@ class Site(Lab):
     def copying(self):
         return next((m for m in self.migrations() if m["state"] == "copying"), None)
 
-    def drop_large(self, a, b):
-        self.nft(a, f"add rule inet f x ip saddr {self.ip[b]} meta length > 576 drop")
-        self.nft(b, f"add rule inet f x ip saddr {self.ip[a]} meta length > 576 drop")
-
     def power_off(self, host):
         self.signal(host, 9)
         self.agents[host].wait()

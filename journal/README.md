@@ -95,6 +95,7 @@ so each file also names a test that is.
 | [races-in-fault-tests.md](races-in-fault-tests.md), [races-in-command-tests.md](races-in-command-tests.md) | The races of the tests on real processes |
 | [orders.md](orders.md) | How an operator's order acts at most once, and never after a later one |
 | [order-of-writes.md](order-of-writes.md) | One rule for every place where a client's write can wait |
+| [clients-stay-on-the-source.md](clients-stay-on-the-source.md) | Why a lent VM's requests are forwarded, and what becomes of them at the commit |
 | [switching-off.md](switching-off.md) | Who may say that a host can be switched off |
 | [unreadable-templates.md](unreadable-templates.md) | Why a failed read of a template is no verdict |
 | [bugs.md](bugs.md) | Each bug that was found up to 411e67d |

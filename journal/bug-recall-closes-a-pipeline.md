@@ -8,3 +8,5 @@
 Four tests of the fault suite failed on that silence, two of them with 5.70 s. That breaks P4, and is worse than a closed connection whose requests were not executed.
 
 **It is open.** Release 0.1.0 answers such a pipeline, but can reorder it. `Order.KnownDefectAPipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd` shows it. Clients that stay on the source until the commit would have neither bug.
+
+**Later.** What is called open here was mended when [clients came to stay on the source](clients-stay-on-the-source.md).

@@ -62,3 +62,5 @@ Let a client's write be held on the destination, with its checkpoint sent, and l
 So it sees the same whether the checkpoint is applied or lost, and whether or not the link has been cut behind that queue. It cannot acknowledge the write, which may be lost. It cannot answer `MOVED`, which says that nothing was executed, since the write may have been applied.
 If the link was cut, the client must reach its VM at home within the second. So the destination must either close the connection in both cases, although in one of them the hosts still hear each other, or keep the client waiting in both. It does the latter while answers come.
 Only a client that named its requests, so that the source could tell a repeat, would escape this, and Redis clients do not.
+
+**Later.** What is called open here was mended when [clients came to stay on the source](clients-stay-on-the-source.md).

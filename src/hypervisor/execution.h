@@ -62,9 +62,9 @@ class Execution {
 
   // Limits. The guest must keep the first two by itself, since it can outlive its agent.
 
-  // It executes only before the first instant. From the second it closes the connections of any
-  // clients that it does not redirect, so that they look for it elsewhere.
-  virtual void set_lease(Instant until, Instant turn_away_at) = 0;
+  // It executes only before this instant. Unless that is kNever, it is not where clients are
+  // served, and closes the connections of any that it does not redirect.
+  virtual void set_lease(Instant until) = 0;
   // Its process exits at this instant. If the agent dies, nobody is left to put that off, so it
   // exits within seconds, unless the instant is kNever or it has retired.
   virtual void set_expiry(Instant at) = 0;

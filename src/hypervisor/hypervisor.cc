@@ -87,6 +87,7 @@ void Hypervisor::retire(Vm& vm) {
   // A successor ignores a guest that is gone, so it must be stopped before it is called that.
   vm.execution().pause();
   vm.execution().set_expiry(environment_.now() + kRedirectFor);
+  vm.output().redirect_now();
   vm.become(copy_state::Gone{});
   vm.execution().retire();
   vm.observer = nullptr;

@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "hypervisor/digest.h"
 #include "hypervisor/memory/frame_store.h"
+#include "hypervisor/request_queue.h"
 
 namespace caravan {
 
@@ -38,8 +39,8 @@ class StagedCheckpoint {
   virtual ~StagedCheckpoint() = default;
 
   virtual void fill(std::span<const std::byte> bytes) = 0;
-  // Replaces the paused guest's pages and state: all of them or none, even if the agent is killed
-  // meanwhile.
+  // Replaces the paused guest's pages and state, and lets its replies out: all of that or none,
+  // even if the agent is killed meanwhile.
   virtual void apply() = 0;
 };
 
@@ -53,18 +54,21 @@ class Lending {
 
   virtual ~Lending() = default;
 
-  // On the destination. The guest must be paused for the first two.
+  virtual RequestQueue& queue() = 0;
+  // On either host: the loan is over.
+  virtual void end() = 0;
+
+  // On the destination. The guest must be paused.
 
   // The guest as it is now is the base of its first checkpoint. Reads are hashed with `seed`.
   virtual void begin(uint64_t seed) = 0;
   // It empties the dirty log.
   virtual Checkpoint take_checkpoint() = 0;
-  virtual void end() = 0;
 
   // On the source. It fails with RESOURCE_EXHAUSTED if there is no memory for the pages, and
-  // otherwise only if the state is not one that this kind of guest saves.
+  // otherwise only if the state or the replies cannot be this guest's.
   virtual Result<std::unique_ptr<StagedCheckpoint>> stage(std::span<const PageNumber> written,
-                                                          std::string_view state,
+                                                          std::string_view state, Excerpt replies,
                                                           Reservation& reservation) = 0;
 };
 

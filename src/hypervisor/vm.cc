@@ -61,9 +61,8 @@ void Vm::end_loan(bool was_away) {
   execution_.set_expiry(kNever);
   output_.stop_redirecting();
   execution_.set_dirty_limit(Execution::kUnlimited);
-  output_.release_all();
   if (lending() != nullptr) lending()->end();
-  execution_.set_lease(kNever, kNever);
+  execution_.set_lease(kNever);
 }
 
 void Vm::quarantine() {
@@ -72,7 +71,8 @@ void Vm::quarantine() {
                                  .committed = metadata_.committed});
   activity = Activity::kQuarantined;
   observer = nullptr;
-  execution_.set_lease(Instant{}, Instant{});
+  output_.redirect_now();
+  execution_.set_lease(Instant{});
   if (lending() != nullptr) lending()->end();
   pause_or_resume();
 }

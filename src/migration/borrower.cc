@@ -32,30 +32,13 @@ void Borrower::hear(const wire::Heartbeat& heartbeat) {
   max_stall_ = max_stall_of(heartbeat);
   credit_.set_max_stall(max_stall_);
   credit_.set_path(heartbeat.return_pages_per_s(), destination_.round_trip());
-  follow_clock(heartbeat);
-  const Instant now = destination_.now();
-  for (const GuestIndex guest : lent_) {
-    Guest& state = guests_[guest];
-    if (now - destination_.unanswered_for() > state.handed_at)
-      state.known_by = std::min(state.known_by, now);
-  }
   padding_left_ = padding_asked_ = heartbeat.padding_pages();
   if (padding_left_ > 0) destination_.wake(Duty::kSendBulk);
 }
 
-// It was sent after the one that it answers, and before it came. The empty path at the start shows
-// the offset closely, and no queue can spoil that.
-void Borrower::follow_clock(const wire::Heartbeat& heartbeat) {
-  const auto tame = [](int64_t ns) { return Duration(std::clamp<int64_t>(ns, 0, 1LL << 61)); };
-  const Instant sent{tame(heartbeat.sent_ns())};
-  const Instant earliest{tame(heartbeat.echo_ns()) + tame(heartbeat.held_ns())};
-  const Duration most = destination_.now() - sent;
-  clock_offset_ = std::min(std::max(clock_offset_.value_or(most), earliest - sent), most);
-  heartbeat_sent_at_ = sent + *clock_offset_;
-}
-
 void Borrower::tick(wire::Heartbeat& heartbeat) {
   heartbeat.set_backlogged(!std::exchange(has_idled_, idle_));
+  send_last_replies();
   for (const GuestIndex guest : lent_) queue_if_due(guest);
   if (!line_.empty()) destination_.wake(Duty::kSendBulk);
 }
@@ -71,9 +54,10 @@ bool Borrower::can_borrow() const {
 
 void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   const Vm& vm = *group_[guest];
-  vm.output().hold();
   vm.lending()->begin(audit_seed_);
   Guest& state = guests_[guest];
+  vm.lending()->queue().borrow(state.start);
+  state.replied_at_checkpoint = state.replied_at_acknowledgement = state.start.offset;
   state.checkpointed_at = destination_.now();
   state.dirtied_at_checkpoint = state.dirtied_at_acknowledgement = vm.memory().pages_dirtied();
   state.steps_at_checkpoint = vm.execution().steps();
@@ -83,13 +67,37 @@ void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   share_credit();
 }
 
+// Those that come after the end of their loan are executed at home, or redirected.
+Status Borrower::take_requests(const wire::Excerpts& requests) {
+  for (const wire::Excerpts::Guest& each : requests.guests()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(each.guest()));
+    if (each.loan() == 0 || each.loan() != guests_[guest].loan) continue;
+    const Status taken = group_[guest]->lending()->queue().take_requests(from_wire(each.excerpt()));
+    if (!taken.ok()) return protocol_error("{}", message_of(taken));
+  }
+  return ok();
+}
+
+void Borrower::send_last_replies() {
+  wire::Excerpts last;
+  std::erase_if(kept_, [&](const auto& entry) {
+    const auto& [guest, loan] = entry;
+    std::optional<Excerpt> replies =
+        group_[guest]->lending()->queue().last_replies(guests_[guest].replied_at_acknowledgement);
+    if (!replies) return false;
+    add_excerpt(last, guest, loan, *std::move(replies));
+    return true;
+  });
+  if (!last.guests().empty()) *destination_.send().mutable_last_replies() = std::move(last);
+}
+
 void Borrower::review(GuestIndex guest) {
   queue_if_due(guest);
   if (!line_.empty()) destination_.wake(Duty::kSendBulk);
 }
 
 void Borrower::queue_if_due(GuestIndex guest) {
-  watch_clients(guest);
+  watch_stops(guest);
   Guest& state = guests_[guest];
   if (state.loan == 0 || state.due_at || !needs_checkpoint(guest)) return;
   state.due_at = destination_.now();
@@ -101,13 +109,14 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
   const Guest& state = guests_[guest];
   if (state.last || state.repeat) return true;
   const uint64_t dirtied = vm.memory().pages_dirtied();
-  return policy::checkpoint_due({.time = destination_.now() - state.checkpointed_at,
-                                 .pages_dirtied = dirtied - state.dirtied_at_checkpoint,
-                                 .steps = vm.execution().steps() - state.steps_at_checkpoint,
-                                 .reply_held = vm.output().waiting(),
-                                 .out_of_credit = dirtied >= vm.execution().dirty_limit(),
-                                 .acknowledged = state.sent.empty()},
-                                max_stall_);
+  return policy::checkpoint_due(
+      {.time = destination_.now() - state.checkpointed_at,
+       .pages_dirtied = dirtied - state.dirtied_at_checkpoint,
+       .steps = vm.execution().steps() - state.steps_at_checkpoint,
+       .reply_held = vm.lending()->queue().has_replies(state.replied_at_checkpoint),
+       .out_of_credit = dirtied >= vm.execution().dirty_limit(),
+       .acknowledged = state.sent.empty()},
+      max_stall_);
 }
 
 void Borrower::take_last(GuestIndex guest) {
@@ -147,6 +156,7 @@ bool Borrower::pack_checkpoints(Message& message) {
   std::vector<std::unique_ptr<Vm::Stop>> stops;
   std::vector<GuestIndex> stopped;
   policy::Gathered gathered;
+  size_t reply_bytes = 0;
   for (auto next = line_.begin();
        next != line_.end() && !policy::message_is_full(gathered, credit_pages);) {
     const GuestIndex guest = *next;
@@ -169,7 +179,8 @@ bool Borrower::pack_checkpoints(Message& message) {
       destination_.give_up_unless(taken);
       break;
     }
-    gathered = {pages.size(), gathered.reads + checkpoint.read_size()};
+    reply_bytes += checkpoint.replies().bytes().size();
+    gathered = {pages.size() + reply_bytes / kPageBytes, gathered.reads + checkpoint.read_size()};
     for (const wire::Checkpoints::Part& part : checkpoint.parts())
       gathered.reads += part.read_size();
   }
@@ -190,9 +201,9 @@ bool Borrower::pack_checkpoints(Message& message) {
 }
 
 void Borrower::end_pause(GuestIndex guest) {
-  watch_clients(guest);
+  watch_stops(guest);
   const Instant asked_at = std::exchange(guests_[guest].stop_asked_at, kNever);
-  watch_clients(guest);
+  watch_stops(guest);
   if (asked_at == kNever) return;  // Its loan has ended meanwhile.
   paused_for_ += destination_.now() - asked_at;
   ++pauses_;
@@ -213,7 +224,7 @@ void Borrower::keep_hashes(const wire::Checkpoints& checkpoints, std::span<const
 }
 
 void Borrower::set_polled(bool polled) {
-  for (const GuestIndex guest : lent_) group_[guest]->output().set_polled(polled);
+  for (const GuestIndex guest : lent_) group_[guest]->lending()->queue().set_polled(polled);
 }
 
 std::vector<PageNumber> Borrower::with_unacknowledged(GuestIndex guest,
@@ -251,9 +262,10 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
   pages.add(vm.memory(), to_send);
-  watch_clients(guest);
-  state.waits.seal();
-  vm.output().seal();
+  Excerpt replies = vm.lending()->queue().replies(repeats ? state.replied_at_acknowledgement
+                                                          : state.replied_at_checkpoint);
+  state.replied_at_checkpoint = replies.end();
+  if (!replies.bytes.empty()) *checkpoint.mutable_replies() = to_wire(std::move(replies));
   checkpoint.set_loan(state.loan);
   checkpoint.set_number(++state.checkpoints_taken);
   checkpoint.set_state(std::move(taken.state));
@@ -267,18 +279,18 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
                  .guests_slowed = slowed_ > 0},
                 state.checkpointed_at);
   state.sent.push_back({checkpoint.number(), std::move(taken.written), std::move(taken.reads),
-                        state.dirtied_at_checkpoint, *std::exchange(state.due_at, std::nullopt)});
+                        state.dirtied_at_checkpoint, state.replied_at_checkpoint,
+                        *std::exchange(state.due_at, std::nullopt)});
   repeats ? describe_parts(guest, checkpoint) : describe_reads(state.sent.back().reads, checkpoint);
   if (state.last) state.loan = 0;
   return ok();
 }
 
-void Borrower::release(GuestIndex guest, uint64_t number) {
+void Borrower::note_receipt(GuestIndex guest, uint64_t number) {
   Guest& state = guests_[guest];
   for (; !state.sent.empty() && state.sent.front().number <= number; state.sent.pop_front()) {
     state.dirtied_at_acknowledgement = state.sent.front().pages_dirtied;
-    group_[guest]->output().release();
-    state.waits.release(destination_.now());
+    state.replied_at_acknowledgement = state.sent.front().replied;
   }
 }
 
@@ -315,47 +327,7 @@ void Borrower::roll_back(GuestIndex guest) {
   vm.memory().harvest([&](PageNumber page) { written.push_back(page); });
   state.rolled_back = with_unacknowledged(guest, std::move(written));
   end(guest);
-  settle_last_replies(guest);
-}
-
-bool Borrower::settle_last_replies(GuestIndex guest) {
-  Guest& state = guests_[guest];
-  if (!state.unsettled && (group_[guest]->output().waiting() || !state.sent.empty())) {
-    state.unsettled.emplace();
-    for (const Unacknowledged& sent : state.sent) state.unsettled->push_back(sent.number);
-  }
   state.sent.clear();
-  settle_replies(guest);
-  return state.last_receipt.has_value();
-}
-
-bool Borrower::hear_last_receipt(GuestIndex guest, uint32_t loan, uint64_t number) {
-  if (loan != guests_[guest].last_loan) return false;
-  guests_[guest].last_receipt = number;
-  settle_replies(guest);
-  return true;
-}
-
-void Borrower::hear_late_receipt(GuestIndex guest, uint64_t number) {
-  std::optional<std::vector<uint64_t>>& unsettled = guests_[guest].unsettled;
-  if (!unsettled) return;
-  const size_t applied = std::erase_if(*unsettled, [&](uint64_t each) { return each <= number; });
-  Output& output = group_[guest]->output();
-  for (size_t i = 0; i < applied; ++i) output.release();
-}
-
-void Borrower::settle_replies(GuestIndex guest) {
-  Guest& state = guests_[guest];
-  if (!state.unsettled || !state.last_receipt) return;
-  Output& output = group_[guest]->output();
-  hear_late_receipt(guest, *state.last_receipt);
-  state.unsettled.reset();
-  output.retract(importer_.home_of(guest));
-}
-
-void Borrower::abandon_replies(GuestIndex guest) {
-  const Vm& vm = *group_[guest];
-  if (std::exchange(guests_[guest].unsettled, std::nullopt)) vm.output().discard();
 }
 
 std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
@@ -363,57 +335,36 @@ std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
   return state.sent.empty() ? state.due_at : state.sent.front().due_at;
 }
 
-// The clients' waits.
-
-// Until the first reply, one may wait, or have waited, at home for the news that the guest runs
-// here.
-Instant Borrower::client_waiting_since(GuestIndex guest) const {
-  const Guest& state = guests_[guest];
-  const Instant since = state.waits.oldest().value_or(kNever);
-  const bool sent_on = !state.waits.has_replied() &&
-                       std::min(since, destination_.now()) - kLeaseSlack / 2 < state.known_by;
-  return sent_on ? std::min(since, state.left_at) : since;
-}
+// The guests' stops.
 
 void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
   Guest& state = guests_[guest];
-  abandon_replies(guest);
-  state.last_loan = loan;
-  state.handed_at = destination_.now();
-  state.left_at = std::min(heartbeat_sent_at_, state.handed_at);
-  state.known_by = kNever;
-  state.last_receipt.reset();
-  if (state.turn_away_at <= destination_.now()) note_sent_home(guest);
-  state.runs_until = state.waits.lingering_since().value_or(destination_.now());
+  state.runs_until = destination_.now();
   state.waits = Waits(loan, destination_.now());
   state.pulse.start(group_[guest]->execution(), destination_.now());
 }
 
-void Borrower::note_lease(GuestIndex guest, Instant until, Instant turn_away_at) {
-  watch_clients(guest);
+void Borrower::note_lease(GuestIndex guest, Instant until) {
+  watch_stops(guest);
   guests_[guest].runs_until = std::max(until, destination_.now());
-  guests_[guest].turn_away_at = turn_away_at;
-  watch_clients(guest);
+  watch_stops(guest);
 }
 
-void Borrower::note_stop(GuestIndex guest) {
-  note_lease(guest, Instant{}, guests_[guest].turn_away_at);
-}
+void Borrower::note_stop(GuestIndex guest) { note_lease(guest, Instant{}); }
 
 void Borrower::check_life(GuestIndex guest) {
-  watch_clients(guest);
+  watch_stops(guest);
   guests_[guest].pulse.check(group_[guest]->execution(), destination_.now(),
                              Pulse::interval_for(group_.size()));
 }
 
 void Borrower::note_death(GuestIndex guest) {
   guests_[guest].alive = false;
-  watch_clients(guest);
+  watch_stops(guest);
 }
 
-void Borrower::watch_clients(GuestIndex guest) {
+void Borrower::watch_stops(GuestIndex guest) {
   Guest& state = guests_[guest];
-  const Output& output = group_[guest]->output();
   const Instant now = destination_.now();
   std::optional<Instant> hindered_since;
   if (now >= state.runs_until) hindered_since = state.runs_until;
@@ -422,30 +373,18 @@ void Borrower::watch_clients(GuestIndex guest) {
   if (const auto since = state.alive ? state.pulse.silent_since(group_[guest]->execution(), now)
                                      : state.pulse.alive_at())
     hindered_since = std::min(hindered_since.value_or(now), *since);
-
-  const std::optional<PageNumber> page = output.awaited_page();
-  if (std::exchange(state.awaited_page, page) != page && page)
-    state.waits.look(now, hindered_since, output.waiting());  // The last one has come.
-  state.waits.look(now, page ? hindered_since.value_or(now) : hindered_since, output.waiting());
+  state.waits.look(now, hindered_since);
 }
 
 void Borrower::note_residence(GuestIndex guest) {
-  watch_clients(guest);
+  watch_stops(guest);
   guests_[guest].waits.end_here(destination_.now());
+  if (guests_[guest].loan != 0) kept_[guest] = guests_[guest].loan;
 }
 
-void Borrower::note_departure(GuestIndex guest, Instant turn_away_at) {
-  Guest& state = guests_[guest];
-  note_lease(guest, Instant{},
-             state.turn_away_at > destination_.now() ? turn_away_at : state.turn_away_at);
-  state.waits.end_unanswered();
-}
-
-// A dead process holds no client. Its wait is left open, and so ends when the source runs the
-// guest.
-void Borrower::note_sent_home(GuestIndex guest) {
-  if (!guests_[guest].alive) return;
-  guests_[guest].waits.send_home(std::min(destination_.now(), guests_[guest].turn_away_at));
+void Borrower::note_departure(GuestIndex guest) {
+  note_stop(guest);
+  guests_[guest].waits.end_unanswered();
 }
 
 void Borrower::tell_waits(GuestIndex guest, wire::Waits& waits) {

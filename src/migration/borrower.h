@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,9 +16,9 @@
 
 namespace caravan {
 
-// The destination's side of the loans. It takes checkpoints of what the guests write, and lets
-// their replies out when the protocol says that the source has them.
-// The Credit says how far they may write ahead of that.
+// The destination's side of the loans. It gives the guests their clients' requests, and takes
+// checkpoints of what they write and reply. The Credit says how far they may write ahead of the
+// source's receipts.
 class Borrower {
  public:
   Borrower(Participant& destination, const Importer& importer);
@@ -29,8 +30,12 @@ class Borrower {
   // With each handover: the largest checkpoint that the source can stage.
   void set_limit(uint32_t checkpoint_pages);
   bool can_borrow() const;
-  // Sets up a guest that is about to run on loan.
+  // These set up a guest that is about to run on loan. `replies` is as in RequestQueue::borrow.
+  void expect(GuestIndex guest, Excerpt replies) { guests_[guest].start = std::move(replies); }
   void borrow(GuestIndex guest, uint32_t loan);
+  Status take_requests(const wire::Excerpts& requests);
+  // Of the guests that have become residents, as far as they are known. It goes on by itself.
+  void send_last_replies();
 
   // Puts the guest in line for a checkpoint if it needs one.
   void review(GuestIndex guest);
@@ -41,7 +46,7 @@ class Borrower {
   void take_last(GuestIndex guest);
   void repeat(GuestIndex guest);
   // The source has applied this checkpoint. Share the credit anew after a batch.
-  void release(GuestIndex guest, uint64_t number);
+  void note_receipt(GuestIndex guest, uint64_t number);
   void share_credit();
 
   uint32_t guests_slowed() const { return slowed_; }
@@ -52,18 +57,7 @@ class Borrower {
   // The guest's loan is over. It keeps the limits that it has, for the caller to lift.
   void end(GuestIndex guest);
   // Drops what the paused guest has done since its last receipt, apart from the pages' bytes.
-  // The replies that it holds stay held, since the source may have applied more than it has said.
   void roll_back(GuestIndex guest);
-  // The source's last receipt says which. Those leave, and the other requests are sent home, where
-  // they have left no trace. It may come before the rollback. False if it is for another loan.
-  bool hear_last_receipt(GuestIndex guest, uint32_t loan, uint64_t number);
-  // That part of a rollback alone. Returns whether the last receipt has come.
-  bool settle_last_replies(GuestIndex guest);
-  // An ordinary receipt that comes after the rollback still lets its replies go.
-  void hear_late_receipt(GuestIndex guest, uint64_t number);
-  // Without a last receipt nobody can tell whether they were executed, so their connections are
-  // closed.
-  void abandon_replies(GuestIndex guest);
   // The pages in which it then differs from the source's copy, or may.
   const std::vector<PageNumber>& rolled_back(GuestIndex guest) const {
     return guests_[guest].rolled_back;
@@ -71,22 +65,15 @@ class Borrower {
 
   // Since when its oldest checkpoint has waited for a receipt, if any does.
   std::optional<Instant> waiting_since(GuestIndex guest) const;
-  // And since when any client may have, for whatever reason. Or kNever.
-  Instant client_waiting_since(GuestIndex guest) const;
   Duration max_stall() const { return max_stall_; }
 
-  // The clients' waits, which are timed with or without a loan.
+  // The guests' stops, which are timed with or without a loan.
   void note_handover(GuestIndex guest, uint32_t loan);
-  bool was_handed_over(GuestIndex guest) const { return guests_[guest].last_loan > 0; }
-  // As in Execution::set_lease.
-  void note_lease(GuestIndex guest, Instant until, Instant turn_away_at);
-  Instant turn_away_at(GuestIndex guest) const { return guests_[guest].turn_away_at; }
+  void note_lease(GuestIndex guest, Instant until);
   void note_stop(GuestIndex guest);
   void note_death(GuestIndex guest);
   void note_residence(GuestIndex guest);
-  // It will answer nobody here. Its clients wait on until they are sent home, or turned away.
-  void note_departure(GuestIndex guest, Instant turn_away_at);
-  void note_sent_home(GuestIndex guest);
+  void note_departure(GuestIndex guest);
   void tell_waits(GuestIndex guest, wire::Waits& waits);
   void retell_waits(GuestIndex guest) { guests_[guest].waits.retell(); }
 
@@ -102,6 +89,7 @@ class Borrower {
     std::vector<PageNumber> written;
     std::optional<Checkpoint::Reads> reads;
     uint64_t pages_dirtied;
+    uint64_t replied;
     Instant due_at;
     std::vector<uint64_t> hashes;  // Of the pages that were written, as they were sent.
   };
@@ -118,24 +106,19 @@ class Borrower {
     // The guest's count of pages dirtied, at its last checkpoint and at the last acknowledged one.
     uint64_t dirtied_at_checkpoint = 0;
     uint64_t dirtied_at_acknowledgement = 0;
+    // The same of its stream of replies.
+    uint64_t replied_at_checkpoint = 0;
+    uint64_t replied_at_acknowledgement = 0;
+    Excerpt start;
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     std::vector<PageNumber> rolled_back;
-    uint32_t last_loan = 0;
-    Instant left_at{};  // When its handover was sent, at the earliest.
-    Instant handed_at{};
-    Instant known_by{};  // When the source answered a heartbeat that followed the news of that.
-    std::optional<uint64_t> last_receipt;  // Of that loan.
-    // From a rollback until its replies are dealt with: the checkpoints that had no receipt.
-    std::optional<std::vector<uint64_t>> unsettled;
     Brake brake;
 
     Pulse pulse;
     Waits waits;
     Instant runs_until{};
-    Instant turn_away_at{};
     bool alive = true;
-    std::optional<PageNumber> awaited_page;
   };
 
   bool pack_checkpoints(Message& message);
@@ -143,9 +126,7 @@ class Borrower {
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
   void end_pause(GuestIndex guest);
-  void follow_clock(const wire::Heartbeat& heartbeat);
-  void settle_replies(GuestIndex guest);
-  void watch_clients(GuestIndex guest);
+  void watch_stops(GuestIndex guest);
   void set_polled(bool polled);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
@@ -162,9 +143,7 @@ class Borrower {
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
   std::list<GuestIndex> line_;
-
-  std::optional<Duration> clock_offset_;  // This clock less the source's.
-  Instant heartbeat_sent_at_ = kNever;    // The source's last.
+  std::map<GuestIndex, uint32_t> kept_;  // With their loans, until their last replies are sent.
 
   uint32_t padding_asked_ = 0;
   uint32_t padding_left_ = 0;

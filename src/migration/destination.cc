@@ -48,26 +48,17 @@ Status Destination::handle(Lane, const Message& message) {
   if (is<Building>(copy) && header.has_map()) return importer_->install(header.map());
   if (is<Building, Receiving>(copy) && header.has_frames())
     return importer_->land(header.frames(), message.payload);
-  if (is<Closed>(copy)) return homecoming_ ? on_last_receipt(header.applied()) : ok();
+  if (is<Closed>(copy)) return ok();
   if (!is<Receiving>(copy)) return reject_data(header);
   if (header.has_stale()) return importer_->forget(header.stale());
   if (header.has_handover()) return on_handover(header.handover());
+  if (header.has_requests()) return borrower_->take_requests(header.requests());
   if (!header.has_applied()) return reject_data(header);
   for (const wire::Applied::Checkpoint& receipt : header.applied().checkpoints()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(receipt.guest()));
     tell(Applied{guest, receipt.number()});
-    borrower_->hear_late_receipt(guest, receipt.number());
   }
   borrower_->share_credit();
-  return on_last_receipt(header.applied());
-}
-
-Status Destination::on_last_receipt(const wire::Applied& applied) {
-  if (!applied.has_last()) return ok();
-  const wire::Applied::Last& last = applied.last();
-  ASSIGN_OR_RETURN(const GuestIndex guest, group().check(last.guest()));
-  clients_->hear_last_receipt(guest, last.loan(), last.number());
-  homecoming_->attend(guest);
   return ok();
 }
 
@@ -149,8 +140,6 @@ Status Destination::create_guests() {
   }
   borrower_.emplace(*this, *importer_);
   pulses_.emplace(*this, protocol_, *importer_, *borrower_);
-  clients_.emplace(*this, protocol_, *importer_, *borrower_);
-  homecoming_.emplace(*this, *importer_, *borrower_);
   tell(Admitted{});
   return ok();
 }
@@ -162,6 +151,7 @@ Status Destination::on_handover(const wire::Handover& handover) {
     if (is<destination_loan::Arriving>(protocol_.loan(guest))) {
       const Status loaded = group()[guest]->execution().load_state(handed.state());
       if (!loaded.ok()) return protocol_error("{}", message_of(loaded));
+      borrower_->expect(guest, from_wire(handed.replies()));
     }
     if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow()))
       return protocol_error("VM {} cannot be lent like that", terms().name(guest));
@@ -179,8 +169,7 @@ bool Destination::produce_more(Lane lane, Message& message) {
 void Destination::on_tick(wire::Heartbeat& heartbeat) {
   watch_guests();
   if (pulses_) pulses_->tick();
-  if (clients_) clients_->tick();
-  if (homecoming_) homecoming_->tick();
+  if (borrower_) report_overdue();
   if (beats()) tally(*heartbeat.mutable_tally());  // It tells each piece of news only once.
   may_renew_ |= beats();
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
@@ -189,6 +178,31 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->tick(heartbeat);
   wake(Duty::kWork);
+}
+
+// The lease shows that the control lane works. This shows that the others do, and fast enough.
+void Destination::report_overdue() {
+  const Facts& facts = protocol_.state().facts;
+  // A guest that is returned waits on, while the news crosses whatever queue the way back has. But
+  // an agent that stands still looks like such a queue, and gets as long as the shortest lease.
+  const Duration longest = std::max(longest_lease() - unanswered_for(), kShortestLease);
+  const Instant limit =
+      now() - std::min(lease(), longest) - std::min<Duration>(borrower_->max_stall(), kLeaseSlack);
+  // With leave this costs the migration, so a sound commit is given time. A lease that runs out is
+  // something that the source sees for itself.
+  if (now() >= facts.lease_end) leased_since_ = now();
+  const bool commit_is_late = now() - leased_since_ > lease() - kLeaseSlack;
+  for (const GuestIndex guest : group().indexes()) {
+    const destination_loan::State& loan = protocol_.loan(guest);
+    if (destination_loan::stays(loan) && !commit_is_late) continue;
+    // One that the source has recalled gets no more pages or receipts, and nobody waits for it.
+    const auto* const borrowed = std::get_if<destination_loan::Borrowed>(&loan);
+    if (borrowed != nullptr && borrowed->recalled) continue;
+    if (contains(facts.signs.silent, guest) ||
+        importer_->waiting_since(guest).value_or(kNever) < limit ||
+        borrower_->waiting_since(guest).value_or(kNever) < limit)
+      tell(Overdue{guest});
+  }
 }
 
 void Destination::on_new_link() {
@@ -200,7 +214,6 @@ void Destination::on_new_link() {
     encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
     return;
   }
-  if (clients_) clients_->on_new_link();
   wire::Resumed& resumed = *send().mutable_resumed();
   if (importer_) importer_->describe(resumed);
   if (accept_) *resumed.mutable_accept() = *accept_;
@@ -284,6 +297,7 @@ void Destination::step(const Event& event) {
 
 void Destination::carry_out(const Send& sent) {
   if (is<Renew>(sent.message) && !std::exchange(may_renew_, false)) return;
+  if (is<Word>(sent.message) && borrower_) borrower_->send_last_replies();
   wire::Header& header = send();
   encode(sent.message, header);
   if (!borrower_) return;
@@ -303,10 +317,14 @@ void Destination::carry_out(Borrow borrow) {
   importer_->seal(borrow.guest, borrow.loan);
   borrower_->note_handover(borrow.guest, borrow.loan);
   if (borrow.on_loan) borrower_->borrow(borrow.guest, borrow.loan);
-  clients_->welcome(borrow.guest);
   held_still_.erase(borrow.guest);
   vm.start();
   pulses_->call(borrow.guest);
+}
+
+void Destination::carry_out(SetLease lease) {
+  group()[lease.guest]->execution().set_lease(lease.until);
+  borrower_->note_lease(lease.guest, lease.until);
 }
 
 void Destination::carry_out(TakeLastCheckpoint take) {
@@ -326,7 +344,9 @@ void Destination::carry_out(Pause pause) {
 
 void Destination::carry_out(RollBack roll_back) {
   group()[roll_back.guest]->metadata().migration = id_;  // Its round may have been aborted.
-  clients_->obey(roll_back);
+  group()[roll_back.guest]->execution().set_lease(Instant{});
+  borrower_->note_departure(roll_back.guest);
+  borrower_->roll_back(roll_back.guest);
   importer_->unseal(roll_back.guest);
   withdraw_digests(roll_back.guest);
   wake(Duty::kWork);
@@ -352,7 +372,7 @@ void Destination::carry_out(SetExpiry expiry) {
 // Out of line, so that a debugger can stop an agent between two guests of a round.
 [[gnu::noinline]] void Destination::carry_out(NoteRound noted) {
   group()[noted.guest]->become(copy_state::InDoubt{});
-  clients_->note_leave();
+  leased_since_ = now();
 }
 
 void Destination::carry_out(Resume resume) {
@@ -363,7 +383,7 @@ void Destination::carry_out(Resume resume) {
 }
 
 void Destination::carry_out(Destroy destroy) {
-  homecoming_->end_copy(destroy.guest);
+  obey(destroy);
   note_given_up(destroy.guest);
 }
 
@@ -373,8 +393,7 @@ void Destination::carry_out(Quarantine quarantine) {
 }
 
 void Destination::note_given_up(GuestIndex guest) {
-  borrower_->note_departure(guest, kNever);
-  borrower_->note_sent_home(guest);
+  borrower_->note_departure(guest);
   let_go(guest);
   stopping_.insert(guest);
 }
@@ -382,7 +401,6 @@ void Destination::note_given_up(GuestIndex guest) {
 void Destination::let_go(GuestIndex guest) {
   importer_->finish(guest);
   held_still_.erase(guest);
-  clients_->forget(guest);
   pulses_->forget(guest);
   borrower_->end(guest);
 }
@@ -422,8 +440,7 @@ std::optional<Abort> Destination::last_word() const {
 
 bool Destination::finished() const {
   // The source hangs up first, so that the last word is sure to reach it.
-  return protocol_.finished() && !link_up() && (!importer_ || importer_->tidy()) &&
-         (!homecoming_ || homecoming_->over());
+  return protocol_.finished() && !link_up() && (!importer_ || importer_->tidy());
 }
 
 void Destination::free_tables() {

@@ -7,8 +7,6 @@
 #include <vector>
 
 #include "migration/borrower.h"
-#include "migration/clients.h"
-#include "migration/homecoming.h"
 #include "migration/importer.h"
 #include "migration/participant.h"
 #include "migration/pulses.h"
@@ -16,7 +14,7 @@
 namespace caravan {
 
 // The destination's end of a migration. Its Importer builds the guests and fills their memory, and
-// its Borrower sends back what they write on loan. Pulses and Clients watch them meanwhile.
+// its Borrower sends back what they write on loan. Pulses watches them meanwhile.
 //
 // It gives way to its residents only until it has leave. From then on its guests may have no other
 // copy, so they stay, and a resident that finds no frame waits. While it has no link, it gives way
@@ -71,7 +69,6 @@ class Destination final : public Participant, public Reclaimable {
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
   void on_new_link() override;
-  Duration lease_wanted() const override { return clients_ ? clients_->lease_wanted() : lease(); }
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override;
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
@@ -83,21 +80,20 @@ class Destination final : public Participant, public Reclaimable {
   bool consider_offer();
   Status create_guests();
   Status on_handover(const wire::Handover& handover);
-  Status on_last_receipt(const wire::Applied& applied);
+  void report_overdue();
   void watch_guests();
   void tally(wire::Tally& tally);
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Borrow borrow);
-  void carry_out(protocol::SetLease lease) { clients_->obey(lease); }
+  void carry_out(protocol::SetLease lease);
   void carry_out(protocol::SetExpiry expiry);
-  void carry_out(protocol::ReleaseOutput output) {
-    borrower_->release(output.guest, output.checkpoint);
+  void carry_out(protocol::NoteReceipt receipt) {
+    borrower_->note_receipt(receipt.guest, receipt.checkpoint);
   }
   void carry_out(protocol::RepeatCheckpoints repeat) { borrower_->repeat(repeat.guest); }
   void carry_out(protocol::TakeLastCheckpoint take);
   void carry_out(protocol::Pause pause);
-  void carry_out(protocol::SendHome home) { clients_->obey(home); }
   void carry_out(protocol::RollBack roll_back);
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::Call call) { pulses_->call(call.guest); }
@@ -114,12 +110,11 @@ class Destination final : public Participant, public Reclaimable {
   const Ticket ticket_;
   protocol::DestinationProtocol protocol_;
   std::optional<Importer> importer_;  // From the offer on.
-  // These four are there from the admission on, and so for every order about a guest.
+  // These two are there from the admission on, and so for every order about a guest.
   std::optional<Borrower> borrower_;
   std::optional<Pulses> pulses_;
-  std::optional<Clients> clients_;
-  std::optional<Homecoming> homecoming_;
   Instant offered_at_{};
+  Instant leased_since_{};  // Without a break, and since the last leave.
   uint64_t table_entries_ = 0;
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.

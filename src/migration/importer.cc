@@ -222,11 +222,6 @@ void Importer::unseal(GuestIndex guest) {
   group_[guest]->memory().drop_faults();
 }
 
-bool Importer::may_have_leave(GuestIndex guest) const {
-  return offer().commit_each() ? digests_sent_.contains(raw(guest))
-                               : digests_sent_.count() == digests_sent_.size();
-}
-
 void Importer::finish(GuestIndex guest) {
   receiver_->finish(guest);
   fetcher_.forget(guest);

@@ -22,9 +22,6 @@ class Importer {
   Importer(Participant& destination, const protocol::DestinationProtocol& protocol,
            const wire::Offer& offer);
   const wire::Offer& offer() const { return receiver_->offer(); }
-  Endpoint home_of(GuestIndex guest) const {
-    return address_in(offer().guests(static_cast<int>(raw(guest))));
-  }
 
   // Admission, in this order. The guests are made before the last. `link` and `place_shares`
   // release the lock.
@@ -44,8 +41,6 @@ class Importer {
   void unseal(GuestIndex guest);
   // Its process has run since it was sealed. Until then it does not pass the audit.
   void note_life(GuestIndex guest);
-  // Whether the source has been sent all that it needs to give leave for the guest's last loan.
-  bool may_have_leave(GuestIndex guest) const;
   void finish(GuestIndex guest);
 
   void hear(const wire::Heartbeat& heartbeat);

@@ -42,7 +42,6 @@ bool Lender::spare_frames() {
 
 void Lender::lend(GuestIndex guest, uint32_t loan) {
   audit_.begin(guest, loan);
-  open_loans_[guest] = loan;
   set_aside(staging_, checkpoint_pages_, host_, *this);
 }
 
@@ -54,23 +53,6 @@ policy::Staging Lender::staging() const {
 void Lender::end_audit(GuestIndex guest) {
   audit_.end(guest);
   digests_[guest] = {};
-}
-
-void Lender::send_last_receipt(GuestIndex guest) {
-  const uint32_t loan = std::exchange(open_loans_[guest], 0);
-  if (loan == 0 || protocol::is<protocol::link::Suspended>(protocol_.state().facts.link)) return;
-  last_receipt_at_ = source_.now();
-  wire::Applied::Last& last = *source_.send().mutable_applied()->mutable_last();
-  last.set_guest(raw(guest));
-  last.set_number(last_applied_[guest]);
-  last.set_loan(loan);
-}
-
-// A later heartbeat has taken the same lane, so an answer to that shows that the receipt has come.
-bool Lender::last_receipts_under_way() const {
-  const Instant now = source_.now();
-  return last_receipt_at_ && source_.link_up() && now < *last_receipt_at_ + source_.lease() &&
-         now - source_.unanswered_for() <= *last_receipt_at_;
 }
 
 Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payload) {
@@ -87,6 +69,7 @@ Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payl
     ASSIGN_OR_RETURN(Staged next, stage(checkpoint, payload.pages(first_page, pages)));
     staged.push_back(std::move(next));
     first_page += pages;
+    checkpoint_bytes_ += checkpoint.replies().bytes().size();
   }
   offer_together(std::move(staged));
   return ok();
@@ -136,7 +119,8 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
   RETURN_IF_ERROR(add_check(staged, checkpoint));
   if (!checkpoint.parts().empty()) RETURN_IF_ERROR(add_checks_of_parts(staged, checkpoint));
   if (!wanted(staged)) return staged;  // Its copy may be gone.
-  auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(), staging_);
+  auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(),
+                                                     from_wire(checkpoint.replies()), staging_);
   if (replacement.ok()) {
     staged.replacement = *std::move(replacement);
     frames_staged_ += staged.written.size();

@@ -17,7 +17,7 @@ namespace caravan {
 // back, so that an abort loses nothing that a client has seen, and it judges the audit.
 //
 // A checkpoint is applied only if the guest found, in every page that it used, what this copy holds
-// there. So damage to the destination's memory does not spread here, and its replies stay held.
+// there. So damage to the destination's memory does not spread here, and its replies reach nobody.
 //
 // The frames that it sets aside are only for speed, so a resident that needs them gets them.
 class Lender final : public Reclaimable {
@@ -27,8 +27,7 @@ class Lender final : public Reclaimable {
         protocol_(protocol),
         audit_(host_, group_, audit_seed, Audit::Keeps::kHashes),
         digests_(group_.size()),
-        last_applied_(group_.size()),
-        open_loans_(group_.size()) {}
+        last_applied_(group_.size()) {}
   ~Lender() override { host_.remove_reclaimable(*this); }
 
   // Sets frames aside for checkpoints to be staged in, if there are enough and every guest can be
@@ -42,9 +41,6 @@ class Lender final : public Reclaimable {
   void lend(GuestIndex guest, uint32_t loan);
   // The guest is on its way home, so its audit is void.
   void end_audit(GuestIndex guest);
-  // It runs here again, so the destination is told which of the replies that it holds are true.
-  void send_last_receipt(GuestIndex guest);
-  bool last_receipts_under_way() const;  // To close the link might lose one that is still of use.
   // Stages the checkpoints and offers each to the protocol, which may then call `apply_staged`. It
   // releases the lock.
   Status receive(const wire::Checkpoints& checkpoints, const Payload& payload);
@@ -116,7 +112,6 @@ class Lender final : public Reclaimable {
   Audit audit_;  // Only checkpoints change a lent guest here, so the hashes that it keeps hold.
   PerGuest<Digests> digests_;
   PerGuest<uint64_t> last_applied_;   // The number of a checkpoint.
-  PerGuest<uint32_t> open_loans_;     // Until their last receipts.
   std::vector<Mismatch> mismatches_;  // The first of each guest.
 
   Reservation staging_{host_.store()};
@@ -126,7 +121,6 @@ class Lender final : public Reclaimable {
   wire::Applied receipts_;
   uint64_t checkpoint_bytes_ = 0;
   uint64_t applied_ = 0;
-  std::optional<Instant> last_receipt_at_;
 };
 
 }  // namespace caravan

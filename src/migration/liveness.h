@@ -56,7 +56,6 @@ class Liveness {
     }
     if (echoed <= echoed_ || echoed > now) return;
     echoed_ = echoed;
-    answer_came_at_ = now;
     first_answer_at_ = std::min(first_answer_at_, now);
     const Duration held = std::clamp(Duration(heartbeat.held_ns()), Duration::zero(), now - echoed);
     const Duration taken = now - echoed - held;
@@ -69,7 +68,6 @@ class Liveness {
   // Only an answer shows life. A heartbeat may have been held up on its way, and outlived its
   // sender.
   Duration unanswered_for(Instant now) const { return now - std::max(echoed_, began_at_); }
-  Instant answer_came_at() const { return answer_came_at_; }  // The last that was new.
   // The link also lives while either end is reading a message that holds the answers up.
   Duration silent_for(Instant now) const {
     return std::min(unanswered_for(now), now - std::max(read_at_, peer_read_at_));
@@ -121,7 +119,6 @@ class Liveness {
   Instant heard_at_;
   Instant echoed_{};  // When our newest heartbeat that the peer has answered was sent.
   Instant first_answer_at_ = kNever;
-  Instant answer_came_at_{};
   Instant beat_at_{};
   Instant read_at_{};
   Instant peer_read_at_{};  // At the earliest, by this clock.

@@ -91,7 +91,7 @@ Status Participant::receive(Lane lane, const Message& message) {
   if (!event) return ok();
   // A request shows only that the way back works. So a lease counts from when both ways last did.
   if (auto* const renew = std::get_if<protocol::Renew>(&*event))
-    renew->length = granted(*renew) - liveness_.unanswered_for(now());
+    renew->length = std::min(granted(*renew) - liveness_.unanswered_for(now()), longest_grant());
   tell(*std::move(event));
   return ok();
 }
@@ -105,7 +105,7 @@ void Participant::tick() {
   liveness_.fill(heartbeat, now());
   heartbeat.set_bytes_received(bytes_received_);
   heartbeat.set_link_proven(!unproven_since_);
-  tell(protocol::Tick{lease_wanted()});
+  tell(protocol::Tick{std::min(lease(), longest_lease())});
   on_tick(heartbeat);
   if (beats_) *send().mutable_heartbeat() = std::move(heartbeat);
 }

@@ -96,9 +96,7 @@ class Participant : public GuestObserver {
                      kLongestLease);
   }
   Duration unanswered_for() const { return liveness_.unanswered_for(now()); }
-  Instant answer_came_at() const { return liveness_.answer_came_at(); }
-  bool beats() const { return beats_; }           // This tick's heartbeat will be sent.
-  Instant heard_at() const { return heard_at_; }  // By the control lane.
+  bool beats() const { return beats_; }  // This tick's heartbeat will be sent.
   uint64_t bytes_sent() const { return bytes_sent_; }
   uint64_t bytes_received() const { return bytes_received_; }
 
@@ -113,7 +111,7 @@ class Participant : public GuestObserver {
   virtual bool produce_more(Lane lane, Message& message) = 0;
   virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
   virtual void on_new_link() {}
-  virtual Duration lease_wanted() const { return lease(); }
+  virtual Duration longest_grant() const { return kLongestLease; }
 
   auto look() const {
     return [this](GuestIndex guest) { return holding_of(*group_[guest]); };
@@ -162,7 +160,7 @@ class Participant : public GuestObserver {
   const protocol::Terms terms_;
   const Wake wake_;
   Group group_;
-  Instant heard_at_{};
+  Instant heard_at_{};  // By the control lane.
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.
   bool beats_ = true;

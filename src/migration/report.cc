@@ -84,6 +84,10 @@ void Report::hear(const wire::Header& header) {
   if (header.has_refuse()) note(header.refuse().capacity());
   if (header.has_word()) note(header.word().tally());
   if (header.has_heartbeat()) note(header.heartbeat().tally());
+  if (!header.has_running() || header.running().guest() >= state_.loans.size()) return;
+  const GuestIndex guest{header.running().guest()};
+  const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
+  if (lent != nullptr && !lent->standing_until) stalls_.run_there(guest, source_.now());
 }
 
 void Report::hear_waits(const wire::Header& header) {
@@ -103,7 +107,7 @@ void Report::follow(GuestIndex guest) {
     if (source_.group()[guest]->paused()) stalls_.leave_out(guest);
   }
   if (const auto* const lent = std::get_if<Lent>(&loan)) {
-    stalls_.hand_over(guest, lent->loan);
+    stalls_.hand_over(guest, lent->loan, source_.now());
     if (lent->has_leave) given_leave_.insert(guest);
     if (!lent->has_leave) given_leave_.erase(guest);
   }

@@ -38,6 +38,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
       protocol_(begin(group)),
       exporter_(*this, protocol_, order.options, order.seed),
       lender_(*this, protocol_, order.seed),
+      forwarder_(*this, protocol_),
       report_(*this, protocol_, exporter_, lender_, order.status) {
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
                                                  : policy::kDefaultMaxStall);
@@ -94,6 +95,10 @@ Status Source::handle(Lane, const Message& message) {
     returned_ = header.returned().written();
   }
   report_.hear_waits(header);
+  if (header.has_last_replies()) {
+    note_waits();
+    return forwarder_.take_last_replies(header.last_replies());
+  }
   if (is<Freeing, Closing, Closed>(copy)) return ok();
   if (protocol_.suspended() && header.has_resumed()) return on_resumed(header.resumed());
   if (protocol_.suspended() && header.has_heartbeat()) return ok();
@@ -154,6 +159,7 @@ Status Source::on_resumed(const wire::Resumed& resumed) {
   using namespace source_copy;
   exporter_.resume(resumed);
   tell(Reconnected{});
+  forwarder_.on_new_link();
   if (resumed.has_accept() && is<Offering>(protocol_.state().copy)) {
     report_.note(resumed.accept().capacity());
     return on_accept(resumed.accept());
@@ -170,7 +176,9 @@ bool Source::produce_more(Lane lane, Message& message) {
   }
   if (sounding_ != Sounding::kSent) return false;
   if (lane == Lane::kBulk) hand_over_due();
-  return exporter_.produce(lane, message);
+  return (lane == Lane::kControl &&
+          forwarder_.pack(message, exporter_.sender().frames_left() > 0)) ||
+         exporter_.produce(lane, message);
 }
 
 void Source::on_tick(wire::Heartbeat& heartbeat) {
@@ -181,6 +189,8 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
   if (stalled()) tell(Stalled{});
+  note_waits();
+  forwarder_.tick();
   for (const GuestIndex guest : silent_guests_held(protocol_, look()))
     heartbeat.add_silent_guests_held(raw(guest));
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
@@ -210,7 +220,17 @@ Remaining Source::remaining() const {
 }
 
 void Source::guest_signalled(Vm& vm) {
-  if (pausing_.contains(index_of(vm))) hand_over_due();
+  const GuestIndex guest = index_of(vm);
+  pausing_.contains(guest) ? hand_over_due() : forwarder_.guest_signalled(guest);
+}
+
+void Source::note_wait(GuestIndex guest) {
+  if (const std::optional<Instant> since = forwarder_.waiting_since(guest))
+    report_.note_wait(guest, *since);
+}
+
+void Source::note_waits() {
+  for (const GuestIndex guest : group().indexes()) note_wait(guest);
 }
 
 void Source::hear_of_progress(const wire::Heartbeat& heartbeat) {
@@ -281,7 +301,7 @@ void Source::step(const Event& event) {
   if (at_end(commit) || (is<source_commit::Settling>(commit) && !link_up_)) lender_.close();
   if (!protocol_.finished()) return;
   report_.note_end();
-  if (finished_ || lender_.last_receipts_under_way()) return;
+  if (finished_ || forwarder_.awaits_last_replies()) return;
   finished_ = true;
   wake(Duty::kAttend);
   for (const auto& vm : group()) dismiss(*vm);
@@ -307,12 +327,17 @@ void Source::carry_out(HandOver handover) {
   handed.set_state(vm.execution().save_state());
   handed.set_loan(handover.loan);
   handed.set_on_loan(handover.on_loan);
+  forwarder_.lend(handover.guest, handed);
+}
+
+void Source::carry_out(ApplyCheckpoint apply) {
+  note_wait(apply.guest);
+  lender_.apply_staged();
 }
 
 void Source::carry_out(Redirect redirect) {
   const Endpoint there = address_in(there_.guests(static_cast<int>(raw(redirect.guest))));
-  group()[redirect.guest]->output().redirect(there, redirect.until);
-  if (redirect.until > now()) report_.note_redirect(redirect.guest);
+  group()[redirect.guest]->output().redirect(there, {redirect.from, redirect.until});
 }
 
 void Source::carry_out(NoteRound noted) {
@@ -330,7 +355,6 @@ void Source::carry_out(Resume resume) {
   pausing_.erase(resume.guest);
   lender_.end_audit(resume.guest);
   obey(resume);
-  lender_.send_last_receipt(resume.guest);
 }
 
 void Source::carry_out(RunAhead ahead) {
@@ -339,10 +363,10 @@ void Source::carry_out(RunAhead ahead) {
 }
 
 void Source::locate(const Vm& vm, api::Vm& description) const {
-  if (!vm.output().redirected() || there_.guests().empty()) return;
-  const wire::Ready::Guest& there = there_.guests(static_cast<int>(raw(index_of(vm))));
-  description.set_address(address_in(there).to_string());
-  description.set_pid(there.pid());
+  const GuestIndex guest = index_of(vm);
+  const auto* const lent = std::get_if<source_loan::Lent>(&protocol_.loan(guest));
+  if (lent != nullptr && (lent->has_leave || !lent->standing_until))
+    description.set_pid(there_.guests(static_cast<int>(raw(guest))).pid());
 }
 
 }  // namespace caravan

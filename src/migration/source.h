@@ -5,6 +5,7 @@
 #include <string>
 
 #include "migration/exporter.h"
+#include "migration/forwarder.h"
 #include "migration/lender.h"
 #include "migration/participant.h"
 #include "migration/report.h"
@@ -14,8 +15,8 @@ namespace caravan {
 // How long a migration with these options waits for a new link.
 Duration resume_within(const api::MigrationOptions& options);
 
-// The source's end of a migration. Its Exporter sends the guests' memory, and its Lender takes in
-// their checkpoints and judges the audit.
+// The source's end of a migration. Its Exporter sends the guests' memory, its Forwarder their
+// clients' requests, and its Lender takes in their checkpoints and judges the audit.
 class Source final : public Participant {
  public:
   struct Order {
@@ -43,7 +44,7 @@ class Source final : public Participant {
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
   api::Migration status() const { return report_.status(); }
-  // Puts in where a guest of the group executes, if that is not here.
+  // Puts in the process that executes a guest of the group, if that is not here.
   void locate(const Vm& vm, api::Vm& description) const;
 
   // For the operator. A paused migration recalls its guests and sends no pages, but keeps its link
@@ -68,6 +69,7 @@ class Source final : public Participant {
   void on_tick(wire::Heartbeat& heartbeat) override;
   // Its dial may have been under way since before the wait for a link ended.
   void on_new_link() override { link_up_ = protocol_.suspended(); }
+  Duration longest_grant() const override { return forwarder_.longest_grant(); }
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
 
@@ -78,6 +80,8 @@ class Source final : public Participant {
   protocol::Remaining remaining() const;
   void hear_of_progress(const wire::Heartbeat& heartbeat);
   bool stalled() const;
+  void note_wait(GuestIndex guest);
+  void note_waits();
   void hand_over_due();
   void send_handover();
 
@@ -87,7 +91,7 @@ class Source final : public Participant {
   void carry_out(protocol::HandOver handover);
   void carry_out(protocol::Redirect redirect);
   void carry_out(protocol::Resend) { exporter_.take_back(returned_); }
-  void carry_out(protocol::ApplyCheckpoint) { lender_.apply_staged(); }
+  void carry_out(protocol::ApplyCheckpoint apply);
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::HoldClients hold);
   void carry_out(protocol::Resume resume);
@@ -97,13 +101,14 @@ class Source final : public Participant {
   protocol::SourceProtocol protocol_;
   Exporter exporter_;
   Lender lender_;
+  Forwarder forwarder_;
   Report report_;
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
   wire::Handover handover_;     // Guests that pause together go in one message.
   wire::Ready there_;           // The guests' processes on the destination.
   wire::Pages returned_;        // Those of the last Returned.
   uint32_t guests_booted_ = 0;  // On the destination, while it builds.
-  bool finished_ = false;       // The protocol has, and the last receipts have arrived.
+  bool finished_ = false;       // The protocol has, and the last replies have arrived.
 
   // Leases go by the round trip of the empty path, which a slow link never shows again once the
   // copy has begun. So the copy lets the first heartbeat after the Accept go ahead of it.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "migration/protocol/timing.h"
-
 namespace caravan {
 namespace {
 
@@ -22,11 +20,24 @@ void Stalls::pause(GuestIndex guest, Instant now) {
   guests_[guest] = {Trip{now}, longest(guests_[guest], now).most};
 }
 
-void Stalls::redirect(GuestIndex guest, Instant now, Duration round_trip) {
+void Stalls::hand_over(GuestIndex guest, uint32_t loan, Instant now) {
   Trip& trip = *guests_[guest].trip;
-  if (trip.redirected_at) return;
-  trip.redirected_at = now;
-  trip.followed_by = now + 2 * round_trip + kTickInterval;  // It has to connect first.
+  if (std::exchange(trip.loan, loan) != loan) trip.handed_at = now;
+}
+
+void Stalls::run_there(GuestIndex guest, Instant now) {
+  Trip& trip = *guests_[guest].trip;
+  trip.running_at = trip.running_at.value_or(now);
+}
+
+// One that was queued as the loan began had been waiting for that. None outlasts the wait for the
+// last replies, though a process that has died cannot say so.
+void Stalls::wait(GuestIndex guest, Instant since, Instant now) {
+  Guest& state = guests_[guest];
+  if (since <= state.trip->handed_at + kTickInterval / 10) since = state.trip->paused_at;
+  if (state.trip->settled_at)
+    now = std::min(now, *state.trip->settled_at + kLeaseWait + kDoubtWait);
+  state.longest = std::max(state.longest, now - since);
 }
 
 void Stalls::settle(GuestIndex guest, Instant now) {
@@ -58,24 +69,16 @@ void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
     Guest& guest = guests_[GuestIndex{news.guest()}];
     if (!guest.trip || guest.trip->loan != news.loan()) continue;
     Trip& trip = *guest.trip;
-    // A client that was never sent there has waited here.
-    if (!trip.redirected_at && news.over()) continue;
+    // One that was never known to run there has stood still throughout.
+    if (!trip.running_at && news.over()) continue;
 
     const Instant at = sent_at(trip.clock_offset ? trip.clock_offset : clock_offset_);
-    // Clients take a moment to find a guest that has come home. A destination that is frozen, or
-    // slow to hear of that, may hold them for longer, but it has stopped no guest.
-    const Instant end = trip.settled_at ? *trip.settled_at + kLapseGrace : kNever;
-    // Returns when it began there.
-    const auto note = [&](const wire::Waits::Span& wait) {
-      const Instant since = at - duration_of(wait.began_us_ago());
-      const Instant until = std::min(since + duration_of(wait.lasted_us()), end);
+    if (news.has_longest()) {
+      const Instant since = at - duration_of(news.longest().began_us_ago());
+      const Instant until = std::min(since + duration_of(news.longest().lasted_us()),
+                                     trip.settled_at.value_or(kNever));
       guest.longest = std::max(guest.longest, until - trip.start_of(since));
-      return since;
-    };
-    // Once a reply has left, later requests are new ones.
-    if (news.has_first())
-      trip.followed_by = std::min(trip.followed_by, note(news.first()) + kTickInterval / 10);
-    if (news.has_longest()) note(news.longest());
+    }
     trip.accounted_for = news.over();
     trip.waiting_since.reset();
     if (news.has_waiting_for_us()) trip.waiting_since = at - duration_of(news.waiting_for_us());
@@ -86,8 +89,8 @@ Stalls::Range Stalls::longest(const Guest& guest, Instant now) const {
   if (!guest.trip || guest.left_out) return {};
   const Trip& trip = *guest.trip;
   const Instant end = trip.settled_at.value_or(now);
-  const Duration known = std::max(guest.longest, trip.redirected_at.value_or(end) - trip.paused_at);
-  if (!trip.redirected_at || (trip.accounted_for && !trip.waiting_since)) return {known, known};
+  const Duration known = std::max(guest.longest, trip.running_at.value_or(end) - trip.paused_at);
+  if (!trip.running_at || (trip.accounted_for && !trip.waiting_since)) return {known, known};
 
   const Instant heard_at = trip.accounted_for ? end : std::clamp(news_at_, trip.paused_at, end);
   const Instant since = trip.start_of(trip.waiting_since.value_or(heard_at));

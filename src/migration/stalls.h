@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/per_guest.h"
+#include "migration/protocol/timing.h"
 #include "proto/model.pb.h"
 #include "proto/wire.pb.h"
 
@@ -15,8 +16,8 @@ namespace caravan {
 
 // Each guest's longest stop in the whole migration, one that is still going on included.
 //
-// Each host times the waits that it sees. Here a client waits from the pause until it is sent to
-// the destination, and again once it has been sent home. The destination times the rest (waits.h).
+// This host times the stop from the pause until the guest is known to run on the destination, and
+// the wait of each request. The destination says when the guest could have taken none (waits.h).
 // A lent guest answers nobody without this host, so what the destination has not accounted for was
 // a stop. But one with leave may have moved and run on unheard, and then the figure is not known.
 class Stalls {
@@ -24,8 +25,10 @@ class Stalls {
   explicit Stalls(size_t guests) : guests_(guests) {}
 
   void pause(GuestIndex guest, Instant now);
-  void hand_over(GuestIndex guest, uint32_t loan) { guests_[guest].trip->loan = loan; }
-  void redirect(GuestIndex guest, Instant now, Duration round_trip);
+  void hand_over(GuestIndex guest, uint32_t loan, Instant now);
+  void run_there(GuestIndex guest, Instant now);
+  // A request has waited since then, at least until now.
+  void wait(GuestIndex guest, Instant since, Instant now);
   // It is known to run for good on one host or the other.
   void settle(GuestIndex guest, Instant now);
   // It would not have run anyway.
@@ -45,9 +48,8 @@ class Stalls {
   struct Trip {
     Instant paused_at;
     uint32_t loan = 0;
-    std::optional<Instant> redirected_at;
-    // A wait there that began by then is that of a client which had been waiting here.
-    Instant followed_by{};
+    Instant handed_at{};
+    std::optional<Instant> running_at;     // When that was heard.
     std::optional<Instant> waiting_since;  // There, at the last news.
     bool accounted_for = false;
     std::optional<Instant> settled_at;
@@ -55,7 +57,9 @@ class Stalls {
     std::optional<Duration> clock_offset;
 
     Instant start_of(Instant wait_since) const {
-      return wait_since <= followed_by ? std::min(paused_at, wait_since) : wait_since;
+      return wait_since <= running_at.value_or(handed_at) + kTickInterval
+                 ? std::min(paused_at, wait_since)
+                 : wait_since;
     }
   };
   struct Guest {

@@ -11,11 +11,11 @@ constexpr Instant kStart{1h};
 TEST(Stalls, KeepsTwoTripsApartIfTheGuestHasRunAtHomeBetweenThem) {
   Stalls stalls(1);
   stalls.pause(kGuest, kStart);
-  stalls.hand_over(kGuest, 1);
-  stalls.redirect(kGuest, kStart + 100ms, 0ms);
+  stalls.hand_over(kGuest, 1, kStart);
+  stalls.run_there(kGuest, kStart + 100ms);
   stalls.settle(kGuest, kStart + 500ms);
   stalls.pause(kGuest, kStart + 700ms);
-  stalls.hand_over(kGuest, 2);
+  stalls.hand_over(kGuest, 2, kStart + 700ms);
 
   wire::Waits waits;
   wire::Waits::Guest& news = *waits.add_guests();
@@ -30,11 +30,11 @@ TEST(Stalls, KeepsTwoTripsApartIfTheGuestHasRunAtHomeBetweenThem) {
   EXPECT_EQ(status.stall_ms().max(), 500);
 }
 
-TEST(Stalls, EndsAtHomeThoughADestinationThatIsHeardKeepsAClientForLonger) {
+TEST(Stalls, EndsAtHomeThoughADestinationThatIsHeardCountsForLonger) {
   Stalls stalls(1);
   stalls.pause(kGuest, kStart);
-  stalls.hand_over(kGuest, 1);
-  stalls.redirect(kGuest, kStart + 100ms, 0ms);
+  stalls.hand_over(kGuest, 1, kStart);
+  stalls.run_there(kGuest, kStart + 100ms);
   for (Duration time = 100ms; time <= 2300ms; time += 100ms) {
     if (time == 1100ms) stalls.settle(kGuest, kStart + time);
     stalls.hear(wire::Waits{}, /*of_all=*/true, kStart + time);
@@ -50,8 +50,7 @@ TEST(Stalls, EndsAtHomeThoughADestinationThatIsHeardKeepsAClientForLonger) {
 
   api::Migration status;
   stalls.describe(status, kStart + 3s, /*on_lease=*/false, [](GuestIndex) { return false; });
-  EXPECT_GE(status.stall_ms().max(), 1100);
-  EXPECT_LE(status.stall_ms().max(), 1300);
+  EXPECT_EQ(status.stall_ms().max(), 1100);
 }
 
 TEST(Stalls, LateNewsFromASlowClockDoesNotShortenAStop) {
@@ -64,8 +63,8 @@ TEST(Stalls, LateNewsFromASlowClockDoesNotShortenAStop) {
   };
   beat(1s, kStart);
   stalls.pause(kGuest, kStart);
-  stalls.hand_over(kGuest, 1);
-  stalls.redirect(kGuest, kStart, 0ms);
+  stalls.hand_over(kGuest, 1, kStart);
+  stalls.run_there(kGuest, kStart);
   stalls.settle(kGuest, kStart + 500ms);
 
   beat(1s + 9700ms, kStart + 10s);

@@ -12,7 +12,7 @@ TEST(Waits, OneThatIsStillOpenCountsFromWhenTheAgentStoodStill) {
   Waits waits(1, kStart);
   const Instant lease_end = kStart + 400ms;
   const Instant thaw = kStart + 1s;
-  waits.look(thaw, lease_end, /*reply=*/false);
+  waits.look(thaw, lease_end);
   waits.end_unanswered();
 
   wire::Waits::Guest news;
@@ -22,8 +22,8 @@ TEST(Waits, OneThatIsStillOpenCountsFromWhenTheAgentStoodStill) {
 
 TEST(Waits, ButNotOneThatBeganAfterwards) {
   Waits waits(1, kStart);
-  waits.look(kStart + 1s, std::nullopt, /*reply=*/false);
-  waits.look(kStart + 1001ms, kStart + 1001ms, /*reply=*/false);
+  waits.look(kStart + 1s, std::nullopt);
+  waits.look(kStart + 1001ms, kStart + 1001ms);
   waits.end_unanswered();
 
   wire::Waits::Guest news;

@@ -269,8 +269,8 @@ TEST_F(BoundaryTest, ALentGuestComesBackWithEveryWriteThatAClientHeardOf) {
   begin(Options::POSTCOPY);
   ASSERT_TRUE(run_until([&] { return writes_on_loan >= 100; }));
   writing = false;
-  const HeapGuest& lent = HeapGuest::of(*to.find("one"));
-  ASSERT_TRUE(run_until([&] { return lent.replies_released() == writes_on_loan; }));
+  ASSERT_TRUE(
+      run_until([&] { return HeapGuest::of(*from.find("one")).replies() == writes_on_loan; }));
 
   source->tell(GiveUp{"cancelled"});
   EXPECT_EQ(finish().state(), api::Migration::ABORTED);
@@ -284,7 +284,7 @@ TEST_F(BoundaryTest, AGuestThatIsRecalledGentlyLosesNoWriteAndIsLentAgain) {
   ASSERT_TRUE(run_until([&] { return writes_on_loan >= 100; }));
   source->tell(Wanted{GuestIndex{0}});
   ASSERT_TRUE(run_until([&] { return !from.find("one")->stopped(); }));
-  EXPECT_EQ(HeapGuest::of(*to.find("one")).replies_released(), writes_on_loan);
+  EXPECT_EQ(HeapGuest::of(*from.find("one")).replies(), writes_on_loan);
 
   tamper = [](Message&) {};
   const api::Migration status = finish();
@@ -300,13 +300,14 @@ TEST_F(BoundaryTest, WhatALentGuestWroteBehindACutLinkIsUndone) {
   ASSERT_TRUE(run_until([&] { return writes_on_loan >= 100; }));
   writing = false;
   HeapGuest& lent = HeapGuest::of(*to.find("one"));
-  ASSERT_TRUE(run_until([&] { return lent.replies_released() == writes_on_loan; }));
+  ASSERT_TRUE(
+      run_until([&] { return HeapGuest::of(*from.find("one")).replies() == writes_on_loan; }));
 
   // The model does not have this write, and no client may hear of it.
   ASSERT_TRUE(run_until([&] { return lent.write(PageNumber{kSharedPages}, 0xff); }));
   cut_for(1s);
   EXPECT_FALSE(from.find("one")->stopped());
-  EXPECT_EQ(lent.replies_released(), writes_on_loan);
+  EXPECT_EQ(HeapGuest::of(*from.find("one")).replies(), writes_on_loan);
 
   tamper = [](Message&) {};
   const api::Migration status = finish();

@@ -42,8 +42,9 @@ class HeapGuest::Writer final : public PageWriter {
 
 class HeapGuest::Staged final : public StagedCheckpoint {
  public:
-  Staged(HeapGuest& guest, std::span<const PageNumber> pages, std::string_view state)
-      : guest_(guest), pages_(pages.begin(), pages.end()), state_(state) {}
+  Staged(HeapGuest& guest, std::span<const PageNumber> pages, std::string_view state,
+         uint64_t replies)
+      : guest_(guest), pages_(pages.begin(), pages.end()), state_(state), replies_(replies) {}
 
   bool charge(Reservation& reservation) {
     return std::ranges::all_of(
@@ -58,12 +59,14 @@ class HeapGuest::Staged final : public StagedCheckpoint {
       guest_.replace(pages_[i], {kPrivatePage, copy_of(std::span(bytes_).subspan(i * kPageBytes))});
     }
     CHECK(guest_.load_state(state_).ok());
+    guest_.replies_ = std::max(guest_.replies_, replies_);
   }
 
  private:
   HeapGuest& guest_;
   const std::vector<PageNumber> pages_;
   const std::string state_;
+  const uint64_t replies_;
   Reservation charged_{guest_.store_};
   std::vector<std::byte> bytes_;
 };
@@ -96,7 +99,7 @@ bool HeapGuest::write(PageNumber page, uint8_t value) {
   mark_dirty(page);
   state_[state_.size() - 1 - raw(page) % state_.size()] = static_cast<char>(value);
   ++steps_;
-  ++(batches_.empty() ? replies_released_ : batches_.back());
+  if (lease_end_ != kNever) ++replies_;
   return true;
 }
 
@@ -228,16 +231,7 @@ uint32_t HeapGuest::count_some(References& references, uint32_t) {
   return 0;
 }
 
-// Output and lending.
-
-void HeapGuest::release() {
-  replies_released_ += batches_.front();
-  batches_.pop_front();
-}
-
-void HeapGuest::release_all() {
-  while (!batches_.empty()) release();
-}
+// Lending.
 
 Checkpoint HeapGuest::take_checkpoint() {
   Checkpoint checkpoint{.state = save_state()};
@@ -246,10 +240,10 @@ Checkpoint HeapGuest::take_checkpoint() {
 }
 
 Result<std::unique_ptr<StagedCheckpoint>> HeapGuest::stage(std::span<const PageNumber> written,
-                                                           std::string_view state,
+                                                           std::string_view state, Excerpt replies,
                                                            Reservation& reservation) {
   if (state.size() != state_.size()) return invalid("a state of {} bytes", state.size());
-  auto staged = std::make_unique<Staged>(*this, written, state);
+  auto staged = std::make_unique<Staged>(*this, written, state, replies.end());
   if (!staged->charge(reservation)) return out_of_frames();
   return staged;
 }

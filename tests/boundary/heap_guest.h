@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -21,7 +20,8 @@ class HeapGuest final : public GuestInstance,
                         GuestMemory,
                         FrameAccount,
                         Output,
-                        Lending {
+                        Lending,
+                        RequestQueue {
  public:
   static constexpr const char* kLendable = "lendable";
   static constexpr Duration kPauseTime = 12ms;
@@ -38,7 +38,9 @@ class HeapGuest final : public GuestInstance,
   void notice_time();
   // Stores a value in a page and in its state, and replies. False if it cannot just now.
   bool write(PageNumber page, uint8_t value);
-  uint64_t replies_released() const { return replies_released_; }
+  uint64_t replies() const {
+    return replies_;
+  }  // Those made on loan, as far as this copy has them.
 
   Metadata& metadata() override { return metadata_; }
   Provenance& provenance() override { return provenance_; }
@@ -76,7 +78,7 @@ class HeapGuest final : public GuestInstance,
   std::string save_state() const override;
   Status load_state(std::string_view state) override;
   uint64_t steps() const override { return steps_; }
-  void set_lease(Instant until, Instant) override { lease_end_ = until; }
+  void set_lease(Instant until) override { lease_end_ = until; }
   void set_expiry(Instant at) override { exit_at_ = at; }
   void end_pause_at(Instant) override {}
   void set_dirty_limit(uint64_t limit) override { dirty_limit_ = limit; }
@@ -109,23 +111,31 @@ class HeapGuest final : public GuestInstance,
   void stop_counting() override { counted_ = false; }
 
   Endpoint address() const override { return Endpoint::unpack(1); }
-  void redirect(Endpoint, Instant) override { redirected_ = true; }
+  void redirect(Endpoint, Span) override { redirected_ = true; }
+  void redirect_now() override {}
   void stop_redirecting() override { redirected_ = false; }
-  std::optional<PageNumber> awaited_page() const override { return std::nullopt; }
   bool redirected() const override { return redirected_; }
-  void hold() override { batches_ = {0}; }
-  bool waiting() const override { return !batches_.empty() && batches_.back() > 0; }
-  void set_polled(bool) override {}
-  void seal() override { batches_.push_back(0); }
-  void release() override;
-  void release_all() override;
-  void discard() override { hold(); }
 
+  // It replies unasked, with one byte.
+  Excerpt lend(uint32_t) override { return {.offset = replies_}; }
+  Excerpt requests(uint64_t, size_t) const override { return {}; }
+  std::optional<Instant> waiting_since() const override { return std::nullopt; }
+  Status take_last_replies(const Excerpt&) override { return ok(); }
+  void borrow(const Excerpt& replies) override { replies_ = replies.offset; }
+  Status take_requests(const Excerpt&) override { return ok(); }
+  bool has_replies(uint64_t offset) const override { return replies_ > offset; }
+  void set_polled(bool) override {}
+  Excerpt replies(uint64_t offset) const override {
+    return {offset, std::string(replies_ - offset, '+')};
+  }
+  std::optional<Excerpt> last_replies(uint64_t offset) const override { return replies(offset); }
+
+  RequestQueue& queue() override { return *this; }
   void begin(uint64_t) override { dirty_.clear(); }
   Checkpoint take_checkpoint() override;
   void end() override {}
   Result<std::unique_ptr<StagedCheckpoint>> stage(std::span<const PageNumber> written,
-                                                  std::string_view state,
+                                                  std::string_view state, Excerpt replies,
                                                   Reservation& reservation) override;
 
   Page& at(PageNumber page) { return pages_.at(raw(page)); }
@@ -161,8 +171,7 @@ class HeapGuest final : public GuestInstance,
   std::optional<PageNumber> fault_;
 
   bool redirected_ = false;
-  std::deque<uint64_t> batches_;  // Of replies. The last is open. Empty unless output is held.
-  uint64_t replies_released_ = 0;
+  uint64_t replies_ = 0;
 };
 
 class HeapBackend final : public Backend {

@@ -195,7 +195,7 @@ TEST_F(TransferTest, AfterARollBackEveryWriteFaultsAgain) {
   deliver(map());
   deliver(frames());
   ASSERT_TRUE(to.launch(there[kGuest]).ok());
-  there[kGuest]->execution().set_lease(kNever, kNever);
+  there[kGuest]->execution().set_lease(kNever);
   there[kGuest]->start();
   HeapGuest& lent = HeapGuest::of(*there[kGuest]);
   receiver->seal(kGuest);

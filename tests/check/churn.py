@@ -585,7 +585,6 @@ class Churn:
             self.cluster,
             types.SimpleNamespace(source=host, destination=peer, third=None),
             None,
-            None,
         )
         faults.frozen, hit = self.frozen, sorted(
             (each for each in self.find_processes() if each[0] == host), key=lambda each: each[2]

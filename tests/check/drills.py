@@ -38,7 +38,7 @@ class Stage(churn.Churn):
     def run(self):
         self.rng = random.Random(self.plan["seed"])
         roles = types.SimpleNamespace(source="a", destination="b", third="c")
-        self.faults, self.must = Faults(self.cluster, roles, None, None), self.cluster.must
+        self.faults, self.must = Faults(self.cluster, roles, None), self.cluster.must
         self.must("template", "create", "big", "--host", "a", "--size", "8MiB")
         for name in self.plan["drills"]:
             start = now()
@@ -80,14 +80,15 @@ class Stage(churn.Churn):
         return self.must("migrate", *(vm.name for vm in vms), *flags)["id"]
 
     def lend(self, vm):
-        """Returns the migration, and the address at which the VM runs on loan."""
+        """Returns the migration, and the port of the process that runs the VM on loan."""
         id = self.begin(vm, mode="postcopy", mbit=3)
         return id, self.away(vm)
 
     def away(self, vm):
         def target():
-            reply = self.ask(vm.address, "PING")
-            return reply.startswith("MOVED") and reply.split()[2]
+            pid = self.shown(vm).get("pid")
+            sockets = subprocess.check_output(["ss", "-N", "b", "-Hltnp"], text=True).splitlines()
+            return next((each.split()[3] for each in sockets if f"pid={pid}," in each), None)
 
         assert (address := wait_for(target, 20, 0.02)), "the VM was not lent"
         return address

@@ -4,7 +4,6 @@ import collections
 import contextlib
 import itertools
 import signal
-import socket
 import threading
 import time
 from time import monotonic as now
@@ -20,19 +19,11 @@ ETCD_ADDRESSES = ", ".join(IP[member] for member in MEMBERS)
 TABLES = itertools.count()
 
 
-def is_away(address):
-    with contextlib.suppress(OSError), socket.create_connection(
-        address.split(":"), 0.01
-    ) as connection:
-        connection.sendall(b"*2\r\n$3\r\nGET\r\n$1\r\n0\r\n")
-        return connection.recv(6) == b"-MOVED"
-
-
 class Faults:
     """Strikes the faults of one episode around its first move."""
 
-    def __init__(self, cluster, move, link, addresses):
-        self.cluster, self.move, self.link, self.addresses = cluster, move, link, addresses
+    def __init__(self, cluster, move, link):
+        self.cluster, self.move, self.link = cluster, move, link
         self.roles = {"source": move.source, "destination": move.destination, "third": move.third}
         self.in_use = collections.defaultdict(threading.Lock)
         self.frozen = set()
@@ -178,14 +169,8 @@ class Faults:
         return self.freeze([self.cluster.processes[host].pid], host)
 
     def _guest(self, host, plan, facts):
-        """The newest process of one of the moving VMs, if it has any on that host.
-
-        Mostly it is a lent one.
-        """
-        vms = [
-            vm for vm in self.move.vms[:8] if plan["choice"] % 7 and is_away(self.addresses[vm])
-        ] or self.move.vms
-        facts["vm"] = vms[plan["choice"] % len(vms)]
+        """The newest process of one of the moving VMs, if it has any on that host."""
+        facts["vm"] = self.move.vms[plan["choice"] % len(self.move.vms)]
         pids = self.cluster.pids(host, facts["vm"])[-1:]
         if not pids:
             facts["kind"] = "missed"

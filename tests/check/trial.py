@@ -296,9 +296,7 @@ class Trial:
         )
 
         self.watching.set()
-        faults = Faults(
-            cluster, first, episode["link"], {name: vm["address"] for name, vm in self.vms.items()}
-        )
+        faults = Faults(cluster, first, episode["link"])
         faults.begin(episode["faults"])
         work = [
             self.pool.submit(

@@ -5,7 +5,7 @@ import time
 
 import pytest
 import redis
-from harness import GuestClient, apply_herd, free_address, wait_until
+from harness import GuestClient, apply_herd, free_address, listening_addresses, wait_until
 from harness.intruder import record_at
 
 
@@ -19,6 +19,13 @@ class Owners(dict):
             assert self.setdefault(vm["address"], name) == name, vm["address"]
         return {vm["address"] for vm in vms.values()}
 
+    def note_processes(self, cluster):
+        """The same for the ports of the processes that execute them."""
+        vms, addresses = cluster.vms(), listening_addresses()
+        for name, vm in vms.items():
+            assert self.setdefault(addresses[vm["pid"]], name) == name, addresses[vm["pid"]]
+        return {addresses[vm["pid"]] for vm in vms.values()}
+
 
 def test_retries_never_give_a_guest_the_address_of_another(cluster):
     cluster.add_hosts("a", "b")
@@ -29,12 +36,12 @@ def test_retries_never_give_a_guest_the_address_of_another(cluster):
         id = cluster.begin_slow_drain("--mode", "postcopy")
         cluster.wait_for_migration(id, lambda status: status["vms_lent"] == len(names))
         # A busy machine can send a guest home for a moment.
-        wait_until(lambda: home.isdisjoint(owners.note(cluster)), "every guest to be seen away")
+        wait_until(lambda: home.isdisjoint(owners.note_processes(cluster)), "all to be seen away")
         cluster.cli("migration", "cancel", id)
         cluster.outcome(id)
 
     assert len(set(owners) - home) == 8 * len(names)
-    wait_until(lambda: not cluster.hosts["b"].followers(), "the copies to stop redirecting")
+    wait_until(lambda: not cluster.hosts["b"].followers(), "the copies to end")
     with pytest.raises(redis.ConnectionError):
         GuestClient(min(set(owners) - home))("PING")
 

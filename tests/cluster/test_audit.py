@@ -1,9 +1,6 @@
 """A frame that changes behind the system's back must be neither committed, served nor sent back."""
 
-import contextlib
-
 import pytest
-import redis
 from harness import PAGE, GuestClient, apply_herd
 
 
@@ -78,9 +75,7 @@ def test_a_forged_balance_reaches_neither_a_client_nor_the_source(
         lent("SETRANGE", 5, 200, "kept")
 
     forge_balance(cluster.hosts["b"])
-    with contextlib.suppress(redis.ConnectionError):
-        assert lent(*request_) in (b"BALANCE=1000", PAGE)
-    assert lent.trail[-1] == home, "the lent copy has answered, and not sent its client home"
+    assert lent(*request_) in (b"BALANCE=1000", PAGE)
 
     assert_audit_aborts(cluster, id)
     status = cluster.migration(id)

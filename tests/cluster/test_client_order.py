@@ -1,16 +1,17 @@
 """Real clients' requests run once and in order, across loans, recalls and moves."""
 
 import asyncio
-import os
-import signal
+import contextlib
+import itertools
 import socket
 import subprocess
-from pathlib import Path
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 import redis.asyncio
-from harness import GuestClient, apply_herd, wait_until
+from harness import GuestClient, apply_herd
 from test_known_defects import known_defect, promise
 
 
@@ -35,41 +36,87 @@ def vm(cluster):
     return cluster.vms()["web-0"]
 
 
-def lend(cluster, connection):
-    """Returns the drain's id and the address on loan, once the connection has been told that."""
-    id = cluster.begin_slow_drain("--mode", "postcopy")
-
-    def sent_on():
-        reply = ask(connection, b"SET 1 one")
-        return reply.startswith(b"-MOVED") and reply.split()[2].decode()
-
-    return id, wait_until(sent_on, "the guest to be lent")
+def await_loan(cluster, id):
+    cluster.wait_for_migration(id, lambda status: status["vms_lent"] == 1)
+    return id
 
 
-def test_nothing_runs_behind_a_request_that_was_sent_on(cluster, vm):
-    with dial(vm["address"]) as connection:
-        id, _ = lend(cluster, connection)
+def lend(cluster):
+    return await_loan(cluster, cluster.begin_slow_drain("--mode", "postcopy"))
+
+
+@contextlib.contextmanager
+def counting(address):
+    """Reads a page and writes the next number, over and over, without waiting for any reply.
+
+    The list that it gives has all the replies after the block.
+    """
+    replies, done = [], threading.Event()
+
+    def send():
+        for number in itertools.count(1):
+            connection.sendall(b"GETRANGE 1 0 7\nSET 1 %08d\n" % number)
+            if done.wait(0.002):
+                connection.shutdown(socket.SHUT_WR)
+                return 2 * number
+
+    with dial(address) as connection, ThreadPoolExecutor() as pool:
+        assert ask(connection, b"SET 1 00000000") == b"+OK\r\n"
+        sent, lines = pool.submit(send), pool.submit(connection.makefile("rb").readlines)
+        try:
+            yield replies
+        finally:
+            done.set()
+        replies += [line.strip().decode() for line in lines.result() if line != b"$8\r\n"]
+        assert len(replies) == sent.result()
+
+
+def counted(requests):
+    return ["+OK" if index % 2 else f"{index // 2:08}" for index in range(requests)]
+
+
+def test_a_pipeline_is_answered_in_order_across_a_recall_and_an_abort(cluster, vm):
+    with counting(vm["address"]) as replies:
+        id = lend(cluster)
+        cluster.cli("migration", "pause", id)
+        cluster.cli("migration", "resume", id)
+        await_loan(cluster, id)
         cluster.cli("migration", "cancel", id)
         assert cluster.outcome(id)["state"] == "aborted"
-        assert ask(connection, b"SET 1 two") == f"-MOVED 0 {vm['address']}\r\n".encode()
-    assert GuestClient(vm["address"])("GETRANGE", 1, 0, 2) != b"two"
+    assert replies == counted(len(replies))
 
 
-def test_a_write_that_was_given_up_at_home_does_not_land_on_one_made_on_loan(cluster, vm):
-    with dial(vm["address"]) as connection:
-        id, away = lend(cluster, connection)
-    os.kill(vm["pid"], signal.SIGSTOP)
-    wait_until(lambda: ") T " in Path(f"/proc/{vm['pid']}/stat").read_text(), "it to stop")
-    with dial(vm["address"]) as late, dial(away) as there:
-        late.sendall(b"SET 2 old\nSET 1 old\n")
-        late.shutdown(socket.SHUT_WR)
-        assert ask(there, b"SET 1 new") == b"+OK\r\n"
-        cluster.cli("migration", "cancel", id)
-        assert cluster.outcome(id)["state"] == "aborted"
-        os.kill(vm["pid"], signal.SIGCONT)
-        other, overtaken = late.makefile("rb").readlines()
-    assert GuestClient(vm["address"])("GETRANGE", 1, 0, 2) == b"new"
-    assert overtaken.startswith(b"-MOVED") and other == b"+OK\r\n"
+@pytest.mark.parametrize("host", "ab")
+def test_and_across_the_death_of_an_agent(cluster, vm, host):
+    with counting(vm["address"]) as replies:
+        lend(cluster)
+        cluster.hosts[host].kill_agent()
+        cluster.hosts[host].start()
+    assert replies == counted(len(replies))
+
+
+def test_a_commit_sends_on_exactly_the_requests_that_were_not_executed(cluster, vm):
+    with counting(vm["address"]) as replies:
+        id = lend(cluster)
+        cluster.cli("migration", "set", id, "--bandwidth", "1gbit")
+        assert cluster.outcome(id)["state"] == "committed"
+    there = cluster.vms()["web-0"]["address"]
+    executed = len(replies) - replies.count(f"-MOVED 0 {there}")
+    assert replies[:executed] == counted(executed)
+    assert GuestClient(there)("GETRANGE", 1, 0, 7) == b"%08d" % (executed // 2)
+
+
+def test_a_write_that_was_given_up_on_its_way_does_not_land_on_the_next(cluster, vm):
+    id = lend(cluster)
+    cluster.hosts["b"].freeze()
+    with dial(vm["address"]) as impatient:
+        impatient.sendall(b"SET 1 old\n")
+    client = GuestClient(vm["address"])
+    assert client("SET", 1, "new")
+    cluster.hosts["b"].thaw()
+    cluster.cli("migration", "set", id, "--bandwidth", "1gbit")
+    assert cluster.outcome(id)["state"] == "committed"
+    assert client("GETRANGE", 1, 0, 2) == b"new"
 
 
 def test_no_client_gets_a_part_of_a_transaction_executed(vm):

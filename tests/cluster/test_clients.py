@@ -5,7 +5,7 @@ import time
 
 import pytest
 import redis
-from harness import PAGE, SCENARIOS, GuestClient, Stops, Writers, apply_herd, free_address
+from harness import PAGE, SCENARIOS, GuestClient, Writers, apply_herd
 
 
 def redis_cli(address, *words):
@@ -87,27 +87,19 @@ def lumenfield_that_comes_to_rest(folder):
 
 @pytest.mark.sanitize
 def test_writes_before_and_during_a_drain_are_all_there_after(cluster, way):
-    http = {name: free_address() for name in "ab"}
-    for name, address in http.items():
-        cluster.add_host(name, flags=("--http", address))
+    cluster.add_hosts("a", "b")
     names = cluster.apply(lumenfield_that_comes_to_rest(cluster.directory), "--scale", "1/1024")
-    with Stops(http.values()) as stops, Writers(cluster, names[::8]) as writers:
+    with Writers(cluster, names[::8]) as writers:
         cluster.cli("drain", "a", "--to", "b", "--bandwidth", "500mbit", *way)
         writers.wait_for_answers()
 
     vms = cluster.vms()
     assert cluster.placement() == {("b", "running")}
     for name, writer in writers.items():
-        # A client is sent on once, and back and forth again each time that its guest is recalled.
-        recalls = cluster.hosts["a"].log().count(f'vm={name} msg="is handed over again"')
-        home, *trail = writer.client.trail
-        there = vms[name]["address"]
-        assert trail in [[there] + [home, there] * times for times in range(recalls + 1)]
+        assert writer.client.trail[1:] == [vms[name]["address"]]
+        assert writer.broken_requests == 0
     writers.assert_nothing_lost()
     cluster.assert_no_leaks()
-
-    breaks = [each for writer in writers.values() for each in writer.breaks]
-    assert not [each for each in breaks if not stops.explain(each)], stops.longer_than_a_lease
 
 
 def test_redis_cli_follows_a_guest_through_a_drain(cluster, herd, way):

@@ -5,7 +5,7 @@ import socket
 import time
 
 import pytest
-from harness import Twins, Writers, family, wait_until
+from harness import Twins, Writers, family, listening_addresses, wait_until
 
 RESUME_S = 5  # P4
 FREE_S = 10  # P5
@@ -27,12 +27,8 @@ def answer_to(connection):
             return b""
 
 
-def reach_on_loan(cluster, home):
-    """A connection that web-0 has answered away from home, if it is there just now."""
-    with contextlib.suppress(ConnectionError):
-        if (away := cluster.vms()["web-0"]["address"]) != home:
-            connection = send_ping(away)
-            return connection.recv(100) == b"+PONG\r\n" and connection
+def process_on_loan(cluster, home):
+    return (pid := cluster.vms()["web-0"]["pid"]) != home["pid"] and pid
 
 
 @pytest.mark.parametrize("fault", ["kill", "freeze", "kill_agent", "freeze_agent"])
@@ -63,16 +59,22 @@ def test_guests_outlive_the_destination(make_cluster, tmp_path, mode, fault, sha
 @pytest.mark.parametrize("fault", ["freeze", "kill_agent", "freeze_agent"])
 def test_a_lent_guest_serves_nothing_after_its_lease(cluster, herd, fault):
     b = cluster.hosts["b"]
-    home = cluster.vms()["web-0"]["address"]
+    home = cluster.vms()["web-0"]
     id = cluster.begin_slow_drain("--mode", "postcopy", *NO_WAIT)
-    connection = wait_until(lambda: reach_on_loan(cluster, home), "the guest to answer on loan")
+    pid = wait_until(lambda: process_on_loan(cluster, home), "the guest to be lent")
+    away = listening_addresses()[pid]
+    connection = send_ping(home["address"])
+    assert connection.recv(100) == b"+PONG\r\n"
+    assert answer_to(send_ping(away)) == b""
 
     getattr(b, fault)()
-    wait_until(lambda: answer_to(send_ping(home)) == b"+PONG\r\n", "the guest to be back")
     connection.sendall(b"*1\r\n$4\r\nPING\r\n")
+    assert answer_to(connection) == b"+PONG\r\n"
+    with contextlib.suppress(ConnectionError):  # Its process may have ended.
+        late = send_ping(away)
+        b.thaw()
+        assert answer_to(late) == b""
     b.thaw()
-    # An agent that wakes before the guest has hung up sends its clients home.
-    assert answer_to(connection) in (b"", f"-MOVED 0 {home}\r\n".encode())
     if fault != "kill_agent":  # So short a freeze has ended the loans, but not the migration.
         assert "cancelled by" in cluster.cli("migration", "cancel", id)["reason"]
     assert cluster.outcome(id)["state"] == "aborted"

@@ -133,8 +133,8 @@ def test_a_live_clone_shares_everything_until_either_writes(cluster, way):
 def test_writing_an_absent_shared_frame_leaves_it_intact_for_the_others(cluster, herd):
     writer, reader = (GuestClient(cluster.vms()[name]["address"]) for name in herd[:2])
     originals = [reader("GET", page) for page in range(16)]
-    cluster.begin("drain", "a", "--to", "b", "--mode", "postcopy", "--bandwidth", "2mbit")
-    wait_until(lambda: writer("PING") and len(writer.trail) == 2, "the handover")
+    id = cluster.begin("drain", "a", "--to", "b", "--mode", "postcopy", "--bandwidth", "2mbit")
+    cluster.wait_for_migration(id, lambda status: status["vms_lent"] == len(herd))
     for page, original in reversed(list(enumerate(originals))):
         writer("SETRANGE", page, 0, "mine")
         assert (writer("GET", page), reader("GET", page)) == (b"mine" + original[4:], original)

@@ -200,6 +200,21 @@ def test_a_secured_cluster_of_the_first_release_opens_whole(cluster):
     cluster.assert_no_leaks()
 
 
+def test_a_vm_of_the_release_is_not_lent_until_it_has_moved_once(cluster):
+    hosts = cluster.add_hosts("a", "b")
+    herd = apply_herd(cluster, count=2)
+    upgrade(cluster, *hosts)
+    with Writers(cluster, herd) as writers:
+        first = cluster.cli("migrate", *herd, "--to", "b", "--mode", "postcopy")
+        writers.wait_for_answers()
+        flags = "--mode", "postcopy", "--bandwidth", "200mbit"
+        second = cluster.cli("migrate", *herd, "--to", "a", *flags)
+        writers.wait_for_answers()
+    assert first["checkpoints"] == 0 < second["checkpoints"]
+    assert not any(writer.broken_requests for writer in writers.values())
+    writers.assert_nothing_lost()
+
+
 def test_the_upgrade_waits_while_a_member_is_or_may_be_a_bare_etcd(cluster):
     """Without its access control, that one would let any certificate write."""
     old, new, etcd = cluster.cli, cluster.new_cli, cluster.etcd

@@ -104,14 +104,14 @@ TEST(Exploration, OneGuest) {
       explore({.guests = 1,
                .start = Start::kReady,
                .faults = 2,
-               .writes = 1,
+               .writes = true,
                .parts_stand_still = false}),
       IsSupersetOf({"committed", "committed at the second try", "withdrawn at the second try",
                     "taken back", "aborted in etcd", "aborted alone", "quarantined"}));
 }
 
 TEST(Exploration, TwoGuestsThatCommitTogether) {
-  EXPECT_THAT(explore({.guests = 2, .start = Start::kReady, .faults = 1, .writes = 1}),
+  EXPECT_THAT(explore({.guests = 2, .start = Start::kReady, .faults = 1, .writes = true}),
               IsSupersetOf({"committed", "taken back"}));
 }
 
@@ -126,7 +126,7 @@ TEST(Exploration, OneGuestWhoseRoundIsAborted) {
                        .commit_each = true,
                        .start = Start::kReady,
                        .faults = 2,
-                       .writes = 1,
+                       .writes = true,
                        .parts_stand_still = false}),
               IsSupersetOf({"committed", "committed at the second try"}));
 }
@@ -135,6 +135,11 @@ TEST(Exploration, TheCommitOfOneGuest) {
   EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined",
                             "a silent copy ended"}));
+}
+
+TEST(Exploration, AWriteAcrossTheCommit) {
+  EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 2, .writes = true}),
+              IsSupersetOf({"committed", "a write was sent on", "taken back", "quarantined"}));
 }
 
 TEST(Exploration, TheCommitOfTwoGuests) {

@@ -52,6 +52,7 @@ class World::Explorer {
   void guest_on_source(GuestIndex guest);
   void source_policy(const SourceProtocol& protocol);
   void source_receives(std::vector<Message> Link::*lane);
+  void client(GuestIndex guest);
   void reconnect();
   void strangers();
   void destination();
@@ -83,8 +84,11 @@ class World::Explorer {
 
   template <typename P>
   static void receive(World& world, Host<P>& host, const Message& message) {
+    if (message.cargo == Message::Cargo::kRequest) return world.receive_request(message);
+    if (message.cargo == Message::Cargo::kLastReplies) return world.receive_last_replies(message);
     world.arriving_ = message.version;
     world.step(host, 0, message.event);
+    if (is<Reconnected>(message.event)) world.forward_write();
   }
 
   template <typename P>

@@ -20,9 +20,9 @@ uint64_t World::fingerprint() const {
     number(scope_->start == Start::kReady ? (at - now_).count() : is_soon(at) ? 2 : 3);
   };
   const auto all = [&](const auto&... parts) { (walk(parts, number, deadline), ...); };
-  all(writes_left_, still_, source_, destination_, link_, etcd_, acknowledged_, refused_,
-      leave_revoked_, died_between_list_and_word_ && faults_ == 1,
-      guest_died_before_takeover_ && faults_ == 1, silent_copy_ended_ && faults_ == 1);
+  all(write_, still_, source_, destination_, link_, etcd_, acknowledged_, refused_, leave_revoked_,
+      died_between_list_and_word_ && faults_ == 1, guest_died_before_takeover_ && faults_ == 1,
+      silent_copy_ended_ && faults_ == 1);
   return mix(hash);
 }
 

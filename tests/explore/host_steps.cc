@@ -30,8 +30,9 @@ void World::Explorer::agents(Host<P> World::*side) {
 template <typename P>
 void World::Explorer::link_ends(Host<P> World::*side) {
   const auto lose = [=](World& next) { lose_link(next, next.*side); };
-  const bool sound = world_.source_.linked && world_.destination_.linked &&
-                     !world_.source_.parties.front().protocol.finished();
+  const bool sound =
+      world_.source_.linked && world_.destination_.linked &&
+      (!world_.source_.parties.front().protocol.finished() || world_.awaits_last_replies());
   sound ? may_fail("the link breaks", lose) : may("the link is closed", lose);
   // How lately the source was heard matters only to a list that is held back.
   const auto has_failed = [](const Copy& copy) { return copy.killed || copy.stopped; };
@@ -62,6 +63,8 @@ void World::Explorer::deaths(Host<P> World::*side) {
           if (std::exchange(copy.memory.before_leave, false))
             copy = {Standing::kResident, true, kNever, std::nullopt, copy.memory};
         }
+        if (next.write_ && next.copy_on(Part::kSource, next.write_->guest).running)
+          next.execute_at_home(next.write_->guest);
       });
     }
   } else {
@@ -124,6 +127,7 @@ void World::Explorer::guest_on_source(GuestIndex guest) {
   const Copy& copy = world_.copy_on(Part::kSource, guest);
   const auto kill = [=](World& next) { next.source_.copies[raw(guest)] = {.killed = true}; };
   if (copy.standing == Standing::kLent) {
+    client(guest);
     may_fail("a lent guest's process dies with the source's agent", [=](World& next) {
       next.crash_agent(next.source_);
       kill(next);
@@ -328,16 +332,6 @@ void World::Explorer::guest_on_destination(GuestIndex guest) {
                  guest);
     });
   }
-  if (copy.standing == Standing::kResident || !world_.executes(copy) || world_.writes_left_ == 0)
-    return;
-  World next = copy_of_world();
-  --next.writes_left_;
-  Copy::Memory& memory = next.destination_.copies[raw(guest)].memory;
-  ++memory.version;
-  memory.differs = true;
-  memory.reply_awaits = memory.checkpoints + 1;
-  next.take_checkpoint(guest, /*last=*/false);
-  add(std::move(next), "a client writes", /*progress=*/false);
 }
 
 }  // namespace caravan::explore

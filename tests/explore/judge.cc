@@ -85,6 +85,7 @@ void World::judge_abort_by_source(uint32_t round) {
 
 const char* World::unsafe() const {
   if (violation_ != nullptr) return violation_;
+  if (const char* const wrong = write_is_wrong()) return wrong;
   const Ended* const end = end_of(source_);
   for (const GuestIndex guest : terms_->all_guests()) {
     const Copy& here = copy_on(Part::kSource, guest);
@@ -127,6 +128,7 @@ void World::judge_need_of_operator() {
 // A host that has died may be gone for good.
 const char* World::unsettled() const {
   if (!finished(destination_)) return "the destination never finishes";
+  if (awaits_last_replies()) return "P4: a request breaks, though there was no fault";
   // A source that has lost all of a round leaves the outcome to the destination, which may have it.
   const bool defers = destination_.life == Life::kDead &&
                       std::ranges::any_of(source_.copies, &Copy::killed) &&
@@ -161,6 +163,7 @@ std::string World::ending() const {
   if (needs_operator()) return "quarantined";
   if (parted()) return "parted";
   if (silent_copy_ended_ && faults_ == 1) return "a silent copy ended";
+  if (write_ && write_->fate == Write::Fate::kSentOn) return "a write was sent on";
   const Guests all = terms_->all_guests();
   if (std::ranges::all_of(
           all, [&](GuestIndex guest) { return settled_owner(guest) == Part::kDestination; }))

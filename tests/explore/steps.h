@@ -64,8 +64,7 @@ void World::step(Host<P>& host, size_t index, const Event& event) {
        party.protocol.step(party.recovered_round ? for_party(event, members) : event, now_,
                            look_at(host.copies, members))) {
     if (is<HangUp>(effect)) host.linked = false;
-    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect, SendHome, HangUp>(effect))
-      continue;
+    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect, HangUp>(effect)) continue;
     if (const auto* call = std::get_if<Call>(&effect)) {
       if (!host.copies[raw(members[raw(call->guest)])].stopped)
         answered.guests.push_back(call->guest);

@@ -126,7 +126,7 @@ void World::Explorer::step_in_any_order() {
     take(Part::kSource, "the source receives",
          [](World& next) { receive(next, next.source_, pop(next.link_.back)); });
   }
-  if (source.linked && source.parties.front().protocol.finished())
+  if (source.linked && source.parties.front().protocol.finished() && !world_.awaits_last_replies())
     take(Part::kSource, "the link is closed", [](World& next) { lose_link(next, next.source_); });
   if (!forward.empty() && is_routine(destination, forward.front().event))
     take(Part::kDestination, "the destination receives", destination_receives);

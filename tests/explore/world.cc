@@ -53,7 +53,6 @@ uint16_t attempt_of(const std::vector<Copy>& copies) {
 World::World(const Scope& scope)
     : terms_(&terms_for(scope.guests, scope.commit_each)),
       scope_(&scope),
-      writes_left_(scope.writes),
       acknowledged_(scope.guests) {
   const uint32_t guests = scope.guests;
   const Guests all = terms_->all_guests();
@@ -116,6 +115,7 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
           },
           [&](ApplyCheckpoint) {
             memory.version = *arriving_;
+            receive_reply(guest, memory.version);
             const uint64_t number = std::visit(
                 [](const auto& loan) -> uint64_t {
                   if constexpr (requires { loan.checkpoint; })
@@ -135,12 +135,14 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
             if (copy.killed) return;
             memory.before_leave = false;
             copy = {Standing::kResident, true, kNever, std::nullopt, memory};
+            execute_at_home(guest);
             std::erase_if(host.local,
                           [&](const Event& e) { return std::get<Paused>(e).guest == guest; });
           },
           [&](RunAhead) {
             if (copy.killed) return;
             copy.running = true;
+            execute_at_home(guest);
             acknowledged_[raw(guest)] = ++memory.version;
           },
           [&](Quarantine) {
@@ -149,8 +151,9 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
               copy = {Standing::kQuarantined, false, kNever, copy.round, {memory.version}};
           },
           [&](Reinstate) {
-            if (copy.standing == Standing::kQuarantined)
-              copy = {Standing::kResident, true, kNever, std::nullopt, memory};
+            if (copy.standing != Standing::kQuarantined) return;
+            copy = {Standing::kResident, true, kNever, std::nullopt, memory};
+            execute_at_home(guest);
           },
           [&](In<Retire, Destroy, Discard> auto) {
             judge_end_of_copy(Part::kSource, guest);
@@ -198,10 +201,9 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                    report(Audited{guest});
                  },
                  [&](SetLease lease) { copy.lease_end = lease.until; },
-                 [&](ReleaseOutput output) {
-                   if (memory.reply_awaits == 0 || output.checkpoint < memory.reply_awaits) return;
-                   acknowledged_[raw(guest)] = memory.version;
-                   memory.reply_awaits = 0;
+                 [&](NoteReceipt receipt) {
+                   if (memory.written_in == 0 || receipt.checkpoint < memory.written_in) return;
+                   memory.written_in = 0;
                    memory.differs = false;
                  },
                  [&](TakeLastCheckpoint) { report(Checkpoint{.guest = guest, .last = true}); },
@@ -214,7 +216,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                    leave_revoked_ |= std::exchange(copy.round, std::nullopt).has_value();
                    if (copy.whole()) copy.standing = Standing::kArriving;
                    copy.stopped = false;
-                   memory.reply_awaits = 0;
+                   memory.written_in = 0;
                    std::erase_if(host.local, [&](const Event& event) {
                      return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;
                    });
@@ -228,6 +230,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                    if (copy.killed) return;
                    if (copy.stopped && faults_ == 1)
                      violation_ = "P4: a stopped process is taken over, though the source is there";
+                   send_last_replies(guest);
                    copy = {Standing::kResident, true, kNever, std::nullopt, {memory.version}};
                    acknowledged_[raw(guest)] = ++memory.version;  // Its clients no longer wait.
                  },

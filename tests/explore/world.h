@@ -28,7 +28,9 @@ struct Copy {
     uint64_t version = 0;
     bool differs = false;  // As far as this end knows, the other may have another version.
     uint64_t checkpoints = 0;
-    uint64_t reply_awaits = 0;  // The checkpoint, if a reply is held.
+    uint64_t written_in = 0;    // The checkpoint, until that has had its receipt.
+    bool has_request = false;   // On this loan.
+    bool queue_closed = false;  // On the source, by the last replies.
     uint32_t loan = 0;
     bool before_leave = false;  // As noted beside a lent copy.
   };
@@ -114,9 +116,22 @@ struct Etcd {
 };
 
 struct Message {
+  enum class Cargo { kEvent, kRequest, kLastReplies };
+
   Event event;
   std::optional<uint64_t> version;  // Of the page, if that goes with it.
-  uint32_t loan = 0;                // Of an audit.
+  uint32_t loan = 0;                // Of an audit, or of other cargo than an event.
+  Cargo cargo = Cargo::kEvent;
+};
+
+struct Write {
+  // It adds so many to the page's version, which thus shows how often it has been executed.
+  static constexpr uint64_t kVersions = 1000;
+  // One that stays queued for good has its connection closed.
+  enum class Fate { kQueued, kAnswered, kSentOn };
+
+  GuestIndex guest;
+  Fate fate;
 };
 
 // Each is in order, and nothing is ordered between them.
@@ -139,7 +154,7 @@ struct Scope {
   bool commit_each = false;
   Start start;
   int faults;
-  int writes = 0;                 // By clients, to a guest on loan.
+  bool writes = false;            // A client does, once, to a guest on loan.
   bool parts_stand_still = true;  // Or else only the whole world does.
 };
 
@@ -182,6 +197,17 @@ class World {
   void lend_and_audit();
   Guests dead_by_etcd() const;
 
+  // The client.
+  bool is_queued(GuestIndex guest) const;
+  void forward_write();
+  void receive_request(const Message& message);
+  void receive_reply(GuestIndex guest, uint64_t version);
+  void send_last_replies(GuestIndex guest);
+  void receive_last_replies(const Message& message);
+  void execute_at_home(GuestIndex guest);
+  bool awaits_last_replies() const;
+  const char* write_is_wrong() const;
+
   // The judge.
   void judge_word(Part host, const Word& word);
   void judge_end_of_copy(Part host, GuestIndex guest);
@@ -203,7 +229,7 @@ class World {
   const Scope* scope_;
   Instant now_{1h};
   int faults_ = 0;
-  int writes_left_;
+  std::optional<Write> write_;
   std::optional<Part> still_;  // It has taken no step since time last passed.
   Host<SourceProtocol> source_;
   Host<DestinationProtocol> destination_;

@@ -89,7 +89,8 @@ void Victim::touch(Vm& vm, PageNumber page, Access access) {
   if (exists && access != Access::kRead && memory.writable(page) != nullptr) {
     memory.writable(page)[kPageBytes - 1] ^= std::byte{1};
     memory.mark_written(page);
-    control.checkpoint_wanted = control.checkpoints_taken + 1;
+    Ring& replies = ProcessGuest::of(vm).region().queue()->replies;
+    if (!vm.is<copy_state::Resident>() && replies.has_room_for(0)) replies.push(0, "");
   } else {
     control.workload_faults.access = access;
     control.workload_faults.pages[0] = page;

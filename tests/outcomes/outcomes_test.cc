@@ -4,7 +4,6 @@
 // would. So each limit lies a little beyond what three seeds gave. They are what holds now, and not
 // goals: tighten them when the policy gets better. `simulate-drain` runs one case by hand.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <iostream>
@@ -28,7 +27,6 @@ struct Case {
   double most_over_floor;
   double longest_stall_ms;
   double least_work_kept;
-  bool stalls_too_long = false;  // A known defect: see journal/open.md.
 };
 
 std::vector<Case> cases() {
@@ -52,7 +50,7 @@ std::vector<Case> cases() {
       {"Storm",                   "storm",      Options::AUTO,     fast,      1.06,   20, 0.99},
       {"StormByPostCopy",         "storm",      Options::POSTCOPY, fast,      1.03,   25, 0.18},
       {"LumenfieldOnASlowLink",   "lumenfield", Options::AUTO,     slow,      1.15,   40, 0.95},
-      {"LumenfieldOnALongLink",   "lumenfield", Options::AUTO,     far,       1.13,   90, 0.95, true},
+      {"LumenfieldOnALongLink",   "lumenfield", Options::AUTO,     far,       1.13,   90, 0.95},
       {"UniformOnALongLink",      "uniform",    Options::AUTO,     far,       1.30,  150, 0.95},
       {"LumenfieldWithASlowWayBack", "lumenfield", Options::AUTO,  slow_back, 1.06,   30, 0.97},
       {"LumenfieldWithLittleWayBack", "lumenfield", Options::AUTO, little_back, 1.15, 70, 0.95},
@@ -83,12 +81,7 @@ TEST_P(Outcome, IsWithinItsLimits) {
   EXPECT_EQ(figures->state, api::Migration::COMMITTED);
   EXPECT_GE(figures->over_floor, 1) << "the wire carries more than it should";
   EXPECT_LE(figures->over_floor, expected.most_over_floor);
-  if (expected.stalls_too_long) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(figures->worst_stall_ms, expected.longest_stall_ms), "stall");
-    EXPECT_LE(figures->worst_stall_ms, 1.02 * expected.longest_stall_ms) << "it has got worse";
-  } else {
-    EXPECT_LE(figures->worst_stall_ms, expected.longest_stall_ms);
-  }
+  EXPECT_LE(figures->worst_stall_ms, expected.longest_stall_ms);
   EXPECT_GE(figures->work_kept, expected.least_work_kept);
 }
 

@@ -19,6 +19,8 @@ namespace {
 constexpr const char* kRarePaths[] = {
     "a call was overtaken",
     "a client followed a redirect",
+    "a pipeline was sent on halfway",
+    "a request broke, since its guest may have moved",
     "a crowd committed",
     "a dead destination's commit won",
     "a destination in doubt had to wait for etcd",

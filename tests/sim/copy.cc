@@ -11,7 +11,7 @@ Copy::Copy(Machine& machine, GuestRegion region, const Arena& arena, Endpoint ad
       region_(std::move(region)),
       arena_(arena),
       address_(address),
-      guest_(Guest::boot(region_, arena).value()) {
+      guest_(Guest::boot(region_, arena, address).value()) {
   scheduler_.spawn(process_, "guest", [this] { live(); });
 }
 
@@ -102,29 +102,36 @@ Guest::Effects Copy::run_slow_batch() {
 }
 
 void Copy::read_sockets() {
-  std::erase_if(sockets_, [&](const auto& entry) {
-    const auto& [id, socket] = entry;
-    if (socket->closed) {
-      guest_->disconnect(id);
-    } else if (!socket->to_guest.empty()) {
-      guest_->connection(id).receive(std::exchange(socket->to_guest, {}));
-    }
-    return socket->closed;
-  });
+  for (const auto& [id, socket] : sockets_) {
+    Connection& connection = guest_->connection(id, socket->sent_at);
+    if (!socket->to_guest.empty()) connection.receive(std::exchange(socket->to_guest, {}));
+    if (!socket->closed) continue;
+    connection.hang_up({}, socket->sent_at);
+    connection.end_input();
+  }
 }
 
 void Copy::write_sockets() {
-  for (const auto& [id, socket] : sockets_) {
-    for (Connection& connection = guest_->connection(id); !connection.output().empty();) {
+  std::erase_if(sockets_, [&](const auto& entry) {
+    const auto& [id, socket] = entry;
+    Connection& connection = guest_->connection(id);
+    while (!connection.output().empty()) {
       socket->to_client += connection.output();
       connection.sent(connection.output().size());
       socket->changed.wake_all();
     }
-    if (guest_->connection(id).finished()) {
-      socket->closed = true;
-      socket->changed.wake_all();
+    if (!connection.finished()) return false;
+    if (!socket->closed && control().lease_end.load() == kNever && !connection.was_sent_on()) {
+      control().may_move_to != 0
+          ? machine_.world().chronicle.reach("a request broke, since its guest may have moved")
+          : machine_.world().chronicle.violation("P4: {} breaks a request, though it has no leave",
+                                                 name_);
     }
-  }
+    socket->closed = true;
+    socket->changed.wake_all();
+    guest_->disconnect(id);
+    return true;
+  });
 }
 
 }  // namespace caravan::sim

@@ -17,6 +17,7 @@ struct Socket {
   WaitList changed;
   std::string to_guest;
   std::string to_client;
+  Instant sent_at{};  // Of the client's last bytes, by the guest's clock.
   bool closed = false;
 };
 

@@ -33,19 +33,21 @@ class Damage : public Stage {
         destination.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
     AWAIT(count(Kind::kRunning) > 0 && landed(group[0], kPage));
   }
-  // Lends the guests and has them pass the audit. The leave to commit is held up on the wire.
+  // Lends the guests and has them pass the audit. The destination has leave, but no etcd.
   void lend_audited(const Names& group) {
     held = every(Kind::kLeave);
     start(group, Options::POSTCOPY);
     AWAIT(count(Kind::kLeave) == 1);
+    ++etcd_cuts(destination);
+    release();
+    AWAIT(copy(group[0], destination).is(Standing::kInDoubt));
   }
 
-  // The request goes unanswered on loan. At most it is sent home, and answered there.
+  // The request goes unanswered on loan. At most it is executed at home.
   void expect_withheld(bool (Client::*request)(uint32_t, Duration), const std::string& vm,
                        Duration patience = kPatience) {
-    Client there(world, vm);
-    ASSERT_TRUE(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
-    EXPECT_FALSE((there.*request)(kPage, patience) && there.redirects() != 1);
+    Client asker = client(vm);
+    EXPECT_FALSE((asker.*request)(kPage, patience) && asker.answered_on_loan());
   }
 
   void expect_abort_naming(const std::string& vm, uint32_t page = kPage) {
@@ -160,18 +162,18 @@ TEST_F(Damage, ThatIsFoundAfterLeaveStillAbortsIfTheSourceIsFirstToEtcd) {
   expect_withheld(&Client::write, vms[0]);
   expect_abort_naming(vms[0]);
   expect_whole_at_home(vms[0]);
+  cut_etcd(0);
 }
 
 TEST_F(Damage, ThatIsFoundTooLateToStopTheCommitMakesItsGuestSuspect) {
   ASSERT_TRUE(write(vms[0], kPage));
   lend_audited(vms);
-  int& etcd_cuts = world.etcd.trouble(source.name()).cuts;
-  ++etcd_cuts;
+  ++etcd_cuts(source);
   flip(vms[0], destination);
-  expect_withheld(&Client::read, vms[0], kWithinLease);  // The leave must come in time.
-  release();
+  expect_withheld(&Client::read, vms[0], kWithinLease);
+  --etcd_cuts(destination);
   AWAIT(count(Kind::kWord) == 1);
-  --etcd_cuts;
+  --etcd_cuts(source);
 
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
   EXPECT_THAT(move->ending->suspect_vms(), ElementsAre(vms[0]));

@@ -1,4 +1,4 @@
-// A migration that ends while its VMs are lent breaks no request, as long as the link works.
+// A migration that ends while its VMs are lent breaks no request.
 
 #include "sim/stage.h"
 
@@ -27,7 +27,7 @@ class Homecoming : public Stage, public testing::WithParamInterface<Ending> {
       AWAIT(count(Kind::kDigests) == 2);
     }
     ASSERT_TRUE(writer.write(1, kPatience));
-    ASSERT_EQ(writer.redirects(), 1);
+    ASSERT_TRUE(writer.answered_on_loan());
   }
 
   void TearDown() override {
@@ -57,7 +57,7 @@ TEST_P(Homecoming, AWriteThatTheSourceLacksIsMadeAgainThere) {
   held = every(Kind::kCheckpoints);
   end_soon();
   EXPECT_TRUE(writer.write(1, kWithinLease));
-  EXPECT_EQ(writer.redirects(), 1);
+  EXPECT_EQ(writer.redirects(), 0);
 }
 
 TEST_P(Homecoming, AWriteThatTheSourceHasIsAnswered) {
@@ -70,26 +70,26 @@ TEST_P(Homecoming, AWriteThatTheSourceHasIsAnswered) {
   while (count(Kind::kReturned) < 2) ASSERT_TRUE(writer.write(1, kWithinLease));
 }
 
-TEST_P(Homecoming, AClientThatWasIdleIsSentHome) {
+TEST_P(Homecoming, AClientThatWasIdleIsServedAtHome) {
   end();
   world.scheduler.sleep(1s);
   EXPECT_TRUE(writer.write(1, kWithinLease));
-  EXPECT_EQ(writer.redirects(), 1);
+  EXPECT_EQ(writer.redirects(), 0);
 }
 
-TEST_P(Homecoming, AProcessThatStandsStillKeepsNoClient) {
+TEST_P(Homecoming, AProcessThatStandsStillIsEnded) {
   ++copy(vms[0], destination).process().freezes;
   end();
   EXPECT_TRUE(world.await([&] { return !copy(vms[0], destination).alive(); }, 600ms));
 }
 
-TEST_P(Homecoming, AReplyThatNoReceiptSettlesIsNeitherSentNorKept) {
+TEST_P(Homecoming, AWriteIsAnsweredThoughNeitherItsCheckpointNorAReceiptArrives) {
   held = [](const Crossing& crossing) {
     return crossing.header.has_checkpoints() || crossing.header.has_applied();
   };
   end_soon();
   const Time began = world.scheduler.now();
-  EXPECT_FALSE(writer.write(1, 2s));
+  EXPECT_TRUE(writer.pipeline(1, "rwr", 2s));
   EXPECT_EQ(writer.redirects(), 0);
   EXPECT_LT(world.scheduler.now() - began, 600ms);
 }

@@ -17,11 +17,10 @@ class LateDamage : public Stage {
   void flip(const std::string& vm) {
     copy(vm, destination).arena().write(frame(vm, destination, kPage))[kByte] ^= std::byte{1};
   }
-  // Whether the lent guest answers. It may send the request home instead.
+  // Whether the lent guest answers. The request may be executed at home instead.
   bool answers(bool (Client::*request)(uint32_t, Duration), uint32_t page, Duration patience) {
-    Client there(world, vms[0]);
-    CHECK(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
-    return (there.*request)(page, patience) && there.redirects() != 1;
+    Client asker = client(vms[0]);
+    return (asker.*request)(page, patience) && asker.answered_on_loan();
   }
 
   void expect_abort() {
@@ -135,14 +134,9 @@ TEST_F(RepeatedCheckpoint, DoesNotReleaseAReplyThatWasReadFromADamagedPage) {
   held = every(Kind::kCheckpoints);
   flip(vms[0]);
   ask_in_vain(&Client::read, kPage);
-  const uint64_t applied = copy(vms[0], destination).control().checkpoints_acknowledged;
-  const auto releases = [&](const Crossing& crossing) {
-    const wire::Applied& receipt = crossing.header.applied();
-    return !receipt.checkpoints().empty() || receipt.last().number() > applied;
-  };
-  const int receipts = count(releases);
+  const int receipts = count(Kind::kApplied);
   replace_link();
-  EXPECT_EQ(count(releases), receipts);
+  EXPECT_EQ(count(Kind::kApplied), receipts);
   expect_abort();
 }
 
@@ -156,7 +150,7 @@ TEST_F(RepeatedCheckpoint, DoesNotCarryHomeAPageThatWasDamagedAfterItWasFirstSen
 
 TEST_F(RepeatedCheckpoint, DoesNotOverwriteAPageWhoseReceiptAloneWasLost) {
   held = every(Kind::kApplied);
-  ask_in_vain(&Client::write, kPage);
+  ASSERT_TRUE(answers(&Client::write, kPage, 10ms));
   flip(vms[0]);
   replace_link();
   expect_abort();
@@ -164,15 +158,19 @@ TEST_F(RepeatedCheckpoint, DoesNotOverwriteAPageWhoseReceiptAloneWasLost) {
 
 TEST_F(RepeatedCheckpoint, IsAppliedIfItIsSoundWhicheverOfTheEarlierOnesWere) {
   violation_expected = false;
-  held = every(Kind::kApplied);
-  ask_in_vain(&Client::write, kPage);
-  ask_in_vain(&Client::write, kPage + 1);
-  world.scheduler.sleep(10ms);
   int& cuts = world.network.wire(destination.name(), source.name()).cuts;
   ++cuts;
-  for (const uint32_t page : {kPage, kPage + 2, kPage + 2}) ask_in_vain(&Client::write, page);
+  for (const uint32_t page : {kPage, kPage + 1, kPage, kPage + 2, kPage + 2})
+    ask_in_vain(&Client::write, page);
   for (const uint32_t page : {kPage, kPage + 1}) ask_in_vain(&Client::read, page);
+  // The first two are applied, and their receipts are lost.
+  held = [](const Crossing& crossing) {
+    return crossing.header.has_applied() ||
+           (crossing.header.has_checkpoints() &&
+            crossing.header.checkpoints().checkpoints(0).number() > 2);
+  };
   --cuts;
+  AWAIT(count(Kind::kApplied) == 2);
   replace_link();
   EXPECT_TRUE(answers(&Client::write, kPage, 50ms));
   cut_etcd(0);

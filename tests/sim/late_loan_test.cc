@@ -1,6 +1,4 @@
-// A loan that ends while the link works breaks no request. Each is answered, or sent home.
-
-#include <gtest/gtest-spi.h>
+// A loan that ends breaks no request. Each is executed once, on the destination or at home.
 
 #include "sim/stage.h"
 
@@ -45,6 +43,40 @@ TEST_F(LateLoan, APageThatOnlyTheWorkloadWaitsForBreaksNoRequest) {
   EXPECT_TRUE(read(vms[0], 0));
 }
 
+// Each end of a loan voids the audit, which takes longer than their requests may wait.
+TEST_F(LateLoan, ClientsThatAskForMoreThanTheLinkCarriesDoNotKeepADrainFromEnding) {
+  const Names vms = make_guests(1);
+  bandwidth_bits_per_s = 2'000'000;
+  bool over = false;
+  for (int client = 0; client < 8; ++client) {
+    world.scheduler.spawn([&] {
+      Copy& home = copy(vms[0], source);
+      const std::shared_ptr<Socket> socket = home.connect();
+      for (constexpr size_t kPipeline = 16; !over; socket->to_client.clear()) {
+        for (size_t i = 0; i < kPipeline; ++i) socket->to_guest += "GET 20\n";
+        home.ring();
+        socket->changed.wait_until(
+            [&] { return socket->to_client.size() > kPipeline * kPageBytes; }, 5s);
+        world.scheduler.sleep(10ms);
+      }
+    });
+  }
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kReady) == 1);
+  Time audited_at{};
+  source.holds_thread = [&](std::string_view thread, Gap) {
+    return thread == "work" && world.scheduler.now() < audited_at;
+  };
+  const auto ended = [&] {
+    if (copy(vms[0], source).is(Standing::kResident)) audited_at = world.scheduler.now() + 3s;
+    return move->ending.has_value();
+  };
+  EXPECT_TRUE(world.await(ended, 30s, 1ms));
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  over = true;
+  world.scheduler.sleep(6s);
+}
+
 class HeldReply : public Stage {
  protected:
   // The guest stays on loan while the source's audit is held up.
@@ -73,24 +105,13 @@ class HeldReply : public Stage {
 
 TEST_F(HeldReply, WhoseCheckpointIsLateIsMadeAgainAtHome) {
   held = every(Kind::kCheckpoints);
-  EXPECT_TRUE(writer.write(1, 600ms));
-  EXPECT_EQ(writer.redirects(), 1);
-  EXPECT_EQ(finish(), Migration::COMMITTED);
-  EXPECT_TRUE(read(vms[0], 1));
-}
-
-TEST_F(HeldReply, WhoseReceiptCrossesTheReturnIsReleased) {
-  held = [&](const Crossing& crossing) {
-    return crossing.header.has_applied() && count(Kind::kReturned) == 0;
-  };
-  EXPECT_TRUE(writer.write(1, 600ms));
-  EXPECT_EQ(count(Kind::kReturned), 1);
+  EXPECT_TRUE(writer.pipeline(1, "rwr", 600ms));
   EXPECT_EQ(writer.redirects(), 0);
   EXPECT_EQ(finish(), Migration::COMMITTED);
   EXPECT_TRUE(read(vms[0], 1));
 }
 
-TEST_F(HeldReply, IsSentHomeThoughTheNewsOfTheReturnIsLate) {
+TEST_F(HeldReply, IsMadeAtHomeThoughTheNewsOfTheReturnIsLate) {
   held = [](const Crossing& crossing) {
     return crossing.header.has_checkpoints() || crossing.header.has_returned();
   };
@@ -103,7 +124,7 @@ TEST_F(HeldReply, IsSentHomeThoughTheNewsOfTheReturnIsLate) {
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
-TEST_F(HeldReply, OfAProcessThatStandsStillIsSentHomeOnceThatRuns) {
+TEST_F(HeldReply, OfAProcessThatStandsStillIsMadeAtHome) {
   held = every(Kind::kCheckpoints);
   world.scheduler.spawn([&] {
     Process& process = copy(vms[0], destination).process();
@@ -112,31 +133,45 @@ TEST_F(HeldReply, OfAProcessThatStandsStillIsSentHomeOnceThatRuns) {
     world.scheduler.sleep(2s);
     world.scheduler.thaw(process);
   });
-  EXPECT_TRUE(writer.write(1, 3s));
+  EXPECT_TRUE(writer.write(1, 1s));
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
-// The source has applied its checkpoint, but the destination cannot know.
-TEST_F(HeldReply, LosesItsConnectionIfNoReceiptComes) {
+TEST_F(HeldReply, NeedsNoReceipt) {
+  world.scheduler.sleep(10ms);
   held = every(Kind::kApplied);
-  const Time asked_at = world.scheduler.now();
-  EXPECT_FALSE(writer.write(1, 5s));
+  EXPECT_TRUE(writer.write(1, 10ms));
+  EXPECT_TRUE(writer.write(1, 1s));
   EXPECT_EQ(writer.redirects(), 0);
-  EXPECT_LT(world.scheduler.now() - asked_at, 1s);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+// Leases are granted all the while, and the last must not be added to the wait.
+TEST_F(HeldReply, IsMadeWithinASecondThoughACutFollowsItsWait) {
+  held = every(Kind::kCheckpoints);
+  there.latency = 100ms;
+  world.scheduler.sleep(300ms);
+  empty_queues();
+  world.scheduler.spawn([&] {
+    world.scheduler.sleep(500ms);
+    cut_link(1);
+  });
+  EXPECT_TRUE(writer.write(1, 1s));
+  cut_link(0);
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
 // Every message arrives, but behind a queue on each way.
 TEST_F(HeldReply, KeepsItsConnectionWhileTheHostsHearEachOtherLate) {
   grow_queues_to(450ms);
-  EXPECT_TRUE(writer.write(1, 5s));
+  EXPECT_TRUE(writer.write(1, 1s));
   empty_queues();
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
-TEST_F(HeldReply, AndThoughThatTakesOverASecond) {
+TEST_F(HeldReply, AndThoughARoundTripTakesOverTwoSeconds) {
   grow_queues_to(1200ms);
-  EXPECT_TRUE(writer.write(1, 5s));
+  EXPECT_TRUE(writer.write(1, 1s));
   empty_queues();
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
@@ -150,7 +185,7 @@ class DeepQueues : public HeldReply {
     world.scheduler.sleep(phase);
     grow_queues_to(1200ms);
     const Time asked_at = world.scheduler.now();
-    writer.write(1, 5s);
+    EXPECT_TRUE(writer.write(1, 5s));
     const Duration waited = world.scheduler.now() - asked_at;
     empty_queues();
     EXPECT_EQ(finish(), Migration::COMMITTED);
@@ -162,35 +197,32 @@ class DeepQueues : public HeldReply {
   void TestBody() override {}
 };
 
-// A known defect: see journal/open.md. It is the price of the answer above.
 TEST(HeldReplyAtEachPhase, KeepsNoClientWaitingForOverASecond) {
-  std::vector<Duration> waited;
   for (Duration phase{}; phase < kTickInterval; phase += 1ms)
-    waited.push_back(DeepQueues().wait_of_a_client(phase));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::ranges::min(waited), 1s), "waited");
-  // One round trip is all that the defect should cost. It is a second defect that it may cost more.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(std::ranges::max(waited), 1500ms), "waited");
-  EXPECT_LT(std::ranges::min(waited), 1475ms);
-  EXPECT_LT(std::ranges::max(waited), 1545ms);
+    EXPECT_LT(DeepQueues().wait_of_a_client(phase), 1s);
 }
 
-// A known defect: see journal/open.md. The hosts hear each other, but give their link up.
+// The hosts hear each other, but give their link up.
 TEST_F(HeldReply, KeepsItsConnectionBehindQueuesOfSeconds) {
   grow_queues_to(1200ms);
   world.scheduler.spawn([&] {
     for (; there.latency < 4s; there.latency += 10ms) world.scheduler.sleep(1ms);
   });
-  const bool answered = writer.write(1, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
+  EXPECT_TRUE(writer.write(1, 1s));
+  world.scheduler.sleep(4s);
+  EXPECT_TRUE(writer.read(1, 1s));
+  EXPECT_EQ(writer.redirects(), 0);
   empty_queues();
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
-// A known defect: see journal/open.md. Nothing is lost, but the source is not heard for a while.
+// Nothing is lost, but the source is not heard for a while.
 TEST_F(HeldReply, KeepsItsConnectionIfAQueueFormsAtOnce) {
   there.latency = 1200ms;
-  const bool answered = writer.write(1, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
+  EXPECT_TRUE(writer.write(1, 1s));
+  world.scheduler.sleep(4s);
+  EXPECT_TRUE(writer.read(1, 1s));
+  EXPECT_EQ(writer.redirects(), 0);
   empty_queues();
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }

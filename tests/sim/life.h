@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,7 @@ struct Holding {
 
 // All that the oracle knows of one VM, whichever hosts it passes through.
 struct Life {
-  // Clients use the first word of each client page, one request at a time.
+  // Clients use the first word of each client page.
   using Word = uint64_t;
 
   // Takes note of the first copy, before that has run.
@@ -47,8 +48,9 @@ struct Life {
   uint32_t index = 0;  // In its set, of `count`.
   uint32_t count = 1;
   std::optional<Origin> origin;  // A clone's is its memory at birth.
-  // For each client page: the value last acknowledged or read, and any written since in vain.
+  // For each client page: the value last acknowledged or read, and then those sent since, in order.
   std::array<std::vector<Word>, kClientPages> possible;
+  std::set<Word> given_up;  // Their clients have hung up on them.
   // For each page, when a write last faulted. Nothing else can take a page out of its share.
   std::vector<Time> write_faults;
 

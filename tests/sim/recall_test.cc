@@ -47,7 +47,7 @@ TEST_F(Recall, ALinkThatIsCutOffIsKeptUntilThereIsANewOne) {
   EXPECT_EQ(finish(), kCommitted);
 }
 
-TEST_F(Recall, AWriteThatHadNoReceiptIsGoneFromTheNextLoanToo) {
+TEST_F(Recall, AWriteThatHadNoReceiptIsAsAtHomeInTheNextLoan) {
   lend();
   held = every(Kind::kCheckpoints);
   EXPECT_FALSE(client(vms[0]).write(1, kWithinLease));
@@ -88,7 +88,7 @@ TEST_F(Recall, AnOrphanTurnsItsClientsAwayOnceItsLeaseIsOver) {
   destination.restart();
 }
 
-TEST_F(Recall, AClientIsNotSentHomeBeforeTheSourceKnowsThatTheLoanIsOver) {
+TEST_F(Recall, ARequestThatCrossesTheReturnIsExecutedAtHome) {
   lend();
   Time news_arrives = kForever;
   held = [&](const Crossing& crossing) {
@@ -101,7 +101,7 @@ TEST_F(Recall, AClientIsNotSentHomeBeforeTheSourceKnowsThatTheLoanIsOver) {
 
   Client asker = client(vms[0]);
   EXPECT_TRUE(asker.read(2, 100ms));
-  EXPECT_EQ(asker.redirects(), 2) << "there, and home";
+  EXPECT_EQ(asker.redirects(), 0);
 }
 
 TEST_F(Recall, AFrozenSourceSendsNoClientToALoanThatHasLapsed) {
@@ -120,7 +120,7 @@ TEST_F(Recall, ADestinationThatMayHaveMissedALeaveTurnsClientsAwayAndSendsNoneHo
   start(vms, Options::POSTCOPY);
   AWAIT(count(Kind::kLeave) == 1);
   ++source.agent().process().freezes;
-  world.scheduler.sleep(1s);
+  world.scheduler.sleep(1s + kDoubtWait);
   Client asker = client(vms[0]);
   EXPECT_FALSE(asker.read(2, 1s));
   EXPECT_EQ(asker.redirects(), 1);
@@ -128,15 +128,15 @@ TEST_F(Recall, ADestinationThatMayHaveMissedALeaveTurnsClientsAwayAndSendsNoneHo
   finish();
 }
 
-TEST_F(Recall, AClientThatKnowsOnlyTheDestinationIsSentHomeDuringACut) {
-  held = bulk_frames;
-  start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kRunning) == 1);
-  cut_link(1);
-  world.scheduler.sleep(700ms);
-  Client there(world, vms[0]);
-  ASSERT_TRUE(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
-  EXPECT_TRUE(there.read(0, 10ms));
+TEST_F(Recall, APipelineAcrossACutIsAnsweredWithinASecond) {
+  lend();
+  world.scheduler.spawn([&] {
+    world.scheduler.sleep(20ms);
+    cut_link(1);
+  });
+  Client asker = client(vms[0]);
+  EXPECT_TRUE(asker.pipeline(1, "rwrwrwrwrw", 1s, 5ms));
+  EXPECT_EQ(asker.redirects(), 0);
   cut_link(0);
 }
 
@@ -260,7 +260,7 @@ TEST_F(Stage, ACheckpointIsSentThoughAnotherInItsMessageCannotBeTaken) {
     Copy& lent = copy(vm, destination);
     for (uint32_t page = 0; page < pages; ++page) lent.region().dirty_log().mark(PageNumber{page});
     lent.control().pages_dirtied += pages;
-    lent.control().checkpoint_wanted = lent.control().checkpoints_taken + 1;
+    lent.region().queue()->replies.push(0, "");
   };
   const int before = count(Kind::kCheckpoints);
   dirty(vms[0], 1);

@@ -111,7 +111,7 @@ TEST_F(Stall, IsTheWholeDoubtOnceThatHasEndedInAnAbort) {
   finish();
 }
 
-TEST_F(Stall, EndsAtHomeForAClientThatWasLeftOnTheDestination) {
+TEST_F(Stall, EndsAtHomeForAClientWhoseLoanFailsOnALongPath) {
   world.network.wire(source.name(), destination.name()).latency = 250ms;
   world.network.wire(destination.name(), source.name()).latency = 250ms;
   const auto await = [&](Kind kind, int times) {
@@ -126,10 +126,8 @@ TEST_F(Stall, EndsAtHomeForAClientThatWasLeftOnTheDestination) {
   ASSERT_TRUE(await(Kind::kReturned, 1));
   held = nothing;
 
-  Client left_behind(world, vms[0]);
-  left_behind.connect([&](const Copy& copy) { return &copy.machine() == &destination; });
-  EXPECT_TRUE(left_behind.read(2, 5s));
-  EXPECT_EQ(count(Kind::kHandover), 1) << "the guest has left again before its client was back";
+  EXPECT_TRUE(read(vms[0], 2, 5s));
+  EXPECT_EQ(count(Kind::kHandover), 1) << "the guest has left again before its client was served";
   EXPECT_EQ(finish(), Migration::COMMITTED);
   EXPECT_LT(move->ending->stall_ms().max(), 2200);
 }
@@ -224,10 +222,10 @@ TEST_F(Stall, EndsAtHomeThoughAFrozenDestinationHeldAReply) {
   ++etcd_cuts(destination);
   release();
   AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
-  held = every(Kind::kApplied);
+  held = every(Kind::kCheckpoints);
   Client writer = client(vms[0]);
   ASSERT_FALSE(writer.write(1, 50ms));
-  ASSERT_GT(count(Kind::kApplied), 0);
+  ASSERT_GT(count(Kind::kCheckpoints), 0);
   const std::vector frozen{&destination.agent().process(), &copy(vms[0], destination).process()};
   for (Process* const process : frozen) ++process->freezes;
   held = nothing;

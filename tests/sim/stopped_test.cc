@@ -20,18 +20,19 @@ class Stopped : public Stage {
   Process& process() { return copy(vms[0], destination).process(); }
   bool home_within(Duration limit) { return live_on(source, {vms[0]}, limit); }
 
-  // A client's reply is held there as it begins.
+  // A client's reply is made there as it begins.
   void stall_for_less_than_a_lease(Process& stalled) {
     Client writer = client(vms[0]);
     ASSERT_TRUE(writer.write(1, kPatience));
     world.scheduler.spawn([&] {
-      world.await([&] { return copy(vms[0], destination).control().checkpoint_wanted > wanted_; },
-                  1s, 1us);
+      world.await(
+          [&] { return copy(vms[0], destination).region().queue()->replies.written > replied_; },
+          1s, 1us);
       ++stalled.freezes;
       world.scheduler.sleep(kShortestLease - 10ms);
       world.scheduler.thaw(stalled);
     });
-    wanted_ = copy(vms[0], destination).control().checkpoint_wanted;
+    replied_ = copy(vms[0], destination).region().queue()->replies.written;
     const Time asked_at = world.scheduler.now();
     EXPECT_TRUE(writer.write(2, 1s));
     EXPECT_GT(world.scheduler.now() - asked_at, kWithinLease);
@@ -43,7 +44,7 @@ class Stopped : public Stage {
   const Names vms = make_guests(2, 0.5);
 
  private:
-  uint64_t wanted_ = 0;
+  uint64_t replied_ = 0;
 };
 
 TEST_F(Stopped, ASourceThatStallsForLessThanALeaseEndsNoLoan) {
@@ -155,7 +156,7 @@ TEST_F(Stopped, AGuestWithLeaveWhoseCheckpointsAreLostGoesHomeThoughHeartbeatsPa
   finish();
 }
 
-TEST_F(Stopped, ASourceWithoutAnAgentStopsNamingTheDestinationWithTheLease) {
+TEST_F(Stopped, ASourceWithoutAnAgentNeverNamesADestinationThatHasNoLeave) {
   lend();
   source.kill_agent();
   world.scheduler.sleep(kLongestLease);
@@ -180,30 +181,17 @@ TEST_F(Stopped, AfterLeaveItNamesItForLongerThanAMinuteButNotUntilAnotherVmCanHa
   world.scheduler.thaw(source.agent().process());
 }
 
-TEST_F(Stopped, ADestinationNamesTheSourceWhileItHearsItButNotUntilAnotherVmCanHaveTheAddress) {
-  options.set_resume_within_ms(1h / 1ms);
-  held = bulk_frames;
-  start(vms, Options::PRECOPY);
-  AWAIT(count(Kind::kReady) == 1);
-  ++etcd_cuts(source);  // The migration waits for it, however long that takes.
-  release();
-  const auto is_sent_home = [&] {
-    Client asker(world, vms[0]);
-    asker.connect([&](const Copy& copy) { return &copy.machine() == &destination; });
-    asker.read(1, 1s);
-    return asker.redirects() > 0;
-  };
-  world.scheduler.sleep(9min);
-  EXPECT_TRUE(is_sent_home());
-  ++destination.agent().process().freezes;
-  world.scheduler.sleep(2min);
-  EXPECT_TRUE(is_sent_home());
-  --etcd_cuts(source);
-  must(cancel(*move));
-  world.scheduler.sleep(7min);
-  EXPECT_FALSE(is_sent_home());
-  world.scheduler.thaw(destination.agent().process());
-  finish();
+TEST_F(Stopped, RequestsThatWereForwardedOutliveTheSourcesAgent) {
+  lend();
+  held = every(Kind::kCheckpoints);
+  world.scheduler.spawn([&] {
+    world.scheduler.sleep(50ms);
+    source.kill_agent();
+    source.restart();
+  });
+  Client asker = client(vms[0]);
+  EXPECT_TRUE(asker.pipeline(1, "rwrw", 5s));
+  EXPECT_EQ(asker.redirects(), 0);
 }
 
 }  // namespace

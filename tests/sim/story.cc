@@ -131,7 +131,9 @@ class Story {
     keep_doing([=, this, &life, client = Client(world_, vm)]() mutable {
       const uint32_t page = 2 * dice_.between(0, kClientPages / 2 - 1) + parity;
       const Duration patience = dice_.scale(20ms, 3s);
-      dice_.chance(0.6) ? client.write(page, patience) : client.read(page, patience);
+      std::string requests(dice_.chance(0.3) ? dice_.between(2, 8) : 1, 'r');
+      for (char& request : requests) request = dice_.chance(0.6) ? 'w' : 'r';
+      client.pipeline(page, requests, patience, dice_.chance(0.5) ? dice_.scale(50us, pace) : 0s);
       // Requests at rest cost time and show little.
       const bool moving = life.move != nullptr && !life.move->ending;
       world_.scheduler.sleep(dice_.scale(100us, moving ? pace : 10 * pace) + pace / 2);

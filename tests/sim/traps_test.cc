@@ -181,7 +181,7 @@ TEST_F(Trap, TheAuditFindsAWriteThatWasNeverLoggedEvenOnceTheLentGuestHasOverwri
   AWAIT(count(Kind::kRunning) == 1);
   Client writer = client(vms[0]);
   EXPECT_TRUE(writer.write(0, kPatience));
-  EXPECT_EQ(writer.redirects(), 2);  // The lent guest did not answer, but sent it home.
+  EXPECT_FALSE(writer.answered_on_loan());
   EXPECT_EQ(finish(), api::Migration::ABORTED);
   EXPECT_THAT(move->ending->reason(), HasSubstr("the audit failed"));
   EXPECT_THAT(move->ending->reason(), testing::EndsWith("in page 0"));

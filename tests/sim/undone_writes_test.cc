@@ -11,7 +11,8 @@ class UndoneWrite : public Stage {
  protected:
   static constexpr uint32_t kPage = 3;
 
-  // Each writes the page on loan, and comes home before the source has heard of that.
+  // Each writes the page on loan, and comes home before the source has heard of that. Its
+  // process there dies meanwhile, or it would execute the request again.
   void undo_writes_of(const Names& writers) {
     start(vms, Options::POSTCOPY);
     AWAIT(count(Kind::kReady) == 1);
@@ -20,6 +21,7 @@ class UndoneWrite : public Stage {
     held = every(Kind::kCheckpoints);
     for (const std::string& vm : writers) ASSERT_FALSE(client(vm).write(kPage, 10ms));
     ASSERT_NE(frame(vms[0], destination, kPage), frame(vms[1], destination, kPage));
+    for (const std::string& vm : writers) world.kill(copy(vm, source));
     ASSERT_TRUE(live_on(source, writers, 2s));
     ASSERT_EQ(frame(vms[0], source, kPage), frame(vms[1], source, kPage));
   }

@@ -11,7 +11,7 @@ Result<std::unique_ptr<GuestInstance>> ProcessBackend::create(Hypervisor& host,
     ControlBlock& control = region.control();
     control.started = true;
     control.prepared = true;
-    control.lease_end = Instant{};
+    control.lease_end = control.turn_away_at = Instant{};
   }
   return std::make_unique<ProcessGuest>(host, std::move(region));
 }

@@ -63,13 +63,7 @@ Result<CpuState> ProcessExecution::parse_state(std::string_view state) {
 Status ProcessExecution::load_state(std::string_view state) {
   ASSIGN_OR_RETURN(const CpuState cpu, parse_state(state));
   set_cpu(cpu);
-  control_.written_elsewhere_by.fill(environment_.now());
   return ok();
-}
-
-void ProcessExecution::note_written_elsewhere(PageNumber page) {
-  if (raw(page) < control_.written_elsewhere_by.size())
-    control_.written_elsewhere_by[raw(page)] = environment_.now();
 }
 
 void ProcessExecution::set_cpu(const CpuState& cpu) {
@@ -78,9 +72,12 @@ void ProcessExecution::set_cpu(const CpuState& cpu) {
   control_.steps = cpu.steps;
 }
 
-void ProcessExecution::set_lease(Instant until, Instant turn_away_at) {
-  const bool sooner = turn_away_at < control_.turn_away_at.exchange(turn_away_at);
-  if (has_passed(control_.lease_end.exchange(until)) || sooner) ring();
+void ProcessExecution::set_lease(Instant until) {
+  const bool resident = until == kNever;
+  if (resident) control_.replies_released = ControlBlock::kUnlimited;
+  const Instant turn_away_at = resident ? kNever : Instant{};
+  const bool changed = control_.turn_away_at.exchange(turn_away_at) != turn_away_at;
+  if (has_passed(control_.lease_end.exchange(until)) || changed) ring();
 }
 
 void ProcessExecution::set_dirty_limit(uint64_t limit) {

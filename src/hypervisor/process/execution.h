@@ -22,7 +22,6 @@ class ProcessExecution final : public Execution {
 
   static Result<CpuState> parse_state(std::string_view state);
   void set_cpu(const CpuState& cpu);
-  void note_written_elsewhere(PageNumber page);
 
   std::string_view boot() const override { return region_.boot(); }
   bool alive() const override { return process_ != nullptr; }
@@ -45,7 +44,7 @@ class ProcessExecution final : public Execution {
   Status load_state(std::string_view state) override;
   uint64_t steps() const override { return control_.steps; }
 
-  void set_lease(Instant until, Instant turn_away_at) override;
+  void set_lease(Instant until) override;
   void set_expiry(Instant at) override { control_.exit_at = at; }
   void set_dirty_limit(uint64_t limit) override;
   uint64_t dirty_limit() const override { return control_.dirty_limit; }

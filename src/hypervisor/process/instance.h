@@ -31,7 +31,8 @@ class ProcessGuest final : public GuestInstance {
   GuestMemory& memory() override { return memory_; }
   AddressSpace& frames() override { return memory_.address_space(); }
   Output& output() override { return output_; }
-  Lending* lending() override { return &lending_; }
+  // A guest that an earlier release started has no queue for its requests.
+  Lending* lending() override { return region_.queue() != nullptr ? &lending_ : nullptr; }
 
  private:
   const GuestRegion region_;

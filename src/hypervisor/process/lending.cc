@@ -8,8 +8,8 @@ namespace caravan {
 
 class RedoLending::Staged final : public StagedCheckpoint {
  public:
-  Staged(RedoLending& lending, const CpuState& cpu)
-      : lending_(lending), cpu_(cpu), frames_(lending.store_) {}
+  Staged(RedoLending& lending, const CpuState& cpu, Excerpt replies)
+      : lending_(lending), cpu_(cpu), replies_(std::move(replies)), frames_(lending.store_) {}
 
   bool add(PageNumber page, Reservation& reservation) REQUIRES(frames_lock) {
     const std::optional<FrameId> frame = frames_.add_new(reservation);
@@ -20,11 +20,12 @@ class RedoLending::Staged final : public StagedCheckpoint {
   void fill(std::span<const std::byte> bytes) override {
     lending_.store_.arena().copy_in(frames_.frames(), bytes);
   }
-  void apply() override { lending_.apply(cpu_, pages_); }
+  void apply() override { lending_.apply(cpu_, pages_, replies_); }
 
  private:
   RedoLending& lending_;
   const CpuState cpu_;
+  const Excerpt replies_;
   Pins frames_;
   std::vector<RedoLog::Page> pages_;
 };
@@ -35,6 +36,11 @@ void RedoLending::begin(uint64_t seed) {
   region_.read_set().take([](PageNumber) {});
   region_.control().hash_seed = seed;
   region_.control().tracks_reads = true;
+}
+
+void RedoLending::end() {
+  queue_.end();
+  region_.control().tracks_reads = false;
 }
 
 Checkpoint RedoLending::take_checkpoint() {
@@ -52,10 +58,12 @@ Checkpoint RedoLending::take_checkpoint() {
 
 Result<std::unique_ptr<StagedCheckpoint>> RedoLending::stage(std::span<const PageNumber> written,
                                                              std::string_view state,
+                                                             Excerpt replies,
                                                              Reservation& reservation) {
   CHECK(written.size() <= kMaxCheckpointPages);
   ASSIGN_OR_RETURN(const CpuState cpu, ProcessExecution::parse_state(state));
-  auto staged = std::make_unique<Staged>(*this, cpu);
+  RETURN_IF_ERROR(queue_.check_replies(replies));
+  auto staged = std::make_unique<Staged>(*this, cpu, std::move(replies));
   const FramesLocked locked(store_);
   for (const PageNumber page : written) {
     if (!staged->add(page, reservation)) return out_of_frames();
@@ -63,8 +71,9 @@ Result<std::unique_ptr<StagedCheckpoint>> RedoLending::stage(std::span<const Pag
   return staged;
 }
 
-void RedoLending::apply(const CpuState& cpu, std::span<const RedoLog::Page> pages) {
-  for (const auto& [page, frame] : pages) execution_.note_written_elsewhere(page);
+void RedoLending::apply(const CpuState& cpu, std::span<const RedoLog::Page> pages,
+                        const Excerpt& replies) {
+  queue_.write_replies(replies);
   RedoLog& redo = AgentArea::of(region_).redo;
   redo.cpu = cpu;
   redo.count = static_cast<uint32_t>(pages.size());
@@ -73,7 +82,9 @@ void RedoLending::apply(const CpuState& cpu, std::span<const RedoLog::Page> page
   redo.pending = true;
   for (const auto& [page, frame] : pages) space_.map(page, {frame, true});
   execution_.set_cpu(cpu);
+  ProcessQueue::publish_replies(*region_.queue());
   redo.pending = false;
+  if (!replies.bytes.empty()) execution_.ring();
 }
 
 void RedoLending::redo_checkpoint(const GuestRegion& region) {
@@ -84,6 +95,7 @@ void RedoLending::redo_checkpoint(const GuestRegion& region) {
   }
   region.control().cpu = redo.cpu;
   region.control().steps = redo.cpu.steps;
+  if (region.queue() != nullptr) ProcessQueue::publish_replies(*region.queue());
   redo.pending = false;
 }
 

@@ -3,6 +3,7 @@
 #include "hypervisor/lending.h"
 #include "hypervisor/process/agent_area.h"
 #include "hypervisor/process/memory.h"
+#include "hypervisor/process/request_queue.h"
 
 namespace caravan {
 
@@ -17,22 +18,24 @@ class RedoLending final : public Lending {
   // Completes a checkpoint that was cut short. This comes before references are counted.
   static void redo_checkpoint(const GuestRegion& region);
 
+  RequestQueue& queue() override { return queue_; }
+  void end() override;
   void begin(uint64_t seed) override;
   Checkpoint take_checkpoint() override;
-  void end() override { region_.control().tracks_reads = false; }
   Result<std::unique_ptr<StagedCheckpoint>> stage(std::span<const PageNumber> written,
-                                                  std::string_view state,
+                                                  std::string_view state, Excerpt replies,
                                                   Reservation& reservation) override;
 
  private:
   class Staged;
 
-  void apply(const CpuState& cpu, std::span<const RedoLog::Page> pages);
+  void apply(const CpuState& cpu, std::span<const RedoLog::Page> pages, const Excerpt& replies);
 
   FrameStore& store_;
   const GuestRegion& region_;
   ProcessExecution& execution_;
   AddressSpace& space_;
+  ProcessQueue queue_{region_, execution_};
 };
 
 }  // namespace caravan

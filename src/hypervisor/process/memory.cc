@@ -147,6 +147,7 @@ bool ArenaMemory::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resol
 void ArenaMemory::drop_faults() {
   control_.workload_faults.count = 0;
   control_.client_faults.count = 0;
+  execution_.ring();  // It sleeps until its faults are answered.
 }
 
 GuestMemory::Grant ArenaMemory::allow_write(PageNumber page, Access access,

@@ -112,7 +112,7 @@ Result<std::optional<GuestClient::Reply>> GuestClient::handle(const redisReply& 
   if (reply.type == REDIS_REPLY_ERROR && text.starts_with(kMoved)) {
     ASSIGN_OR_RETURN(address_, Endpoint::parse(text.substr(kMoved.size())));
     socket_ = Fd();
-    // While a guest is on its way home, each of its two addresses may name the other.
+    // An address can name itself, and an earlier build's can name each other.
     if (std::exchange(request_->redirected, true)) {
       wake_in(kRetryDelay);
     } else {

@@ -132,7 +132,9 @@ struct HandedOver { GuestIndex guest; uint32_t loan; bool on_loan = true; };
 struct Checkpoint { GuestIndex guest; uint32_t loan; uint64_t number; bool last = false; };
 struct Applied { GuestIndex guest; uint64_t number; };
 struct Rejected { GuestIndex guest; };     // The source cannot apply its checkpoint.
-struct Overdue { GuestIndex guest; };      // For a whole lease it has had no page or receipt, or no life.
+// For a whole lease it has had no page or receipt, or no life. On the source: a request has waited
+// for as long as it may.
+struct Overdue { GuestIndex guest; };
 struct Audited { GuestIndex guest; };      // It has passed, as far as this end can tell.
 struct Died { GuestIndex guest; };
 // On the destination, these are now the guests whose processes have shown no life for a lease.
@@ -182,27 +184,26 @@ struct NoteCommit { GuestIndex guest; };
 
 // The source's.
 struct HandOver { GuestIndex guest; uint32_t loan; bool on_loan; };  // Note that, and send its state.
-struct Redirect { GuestIndex guest; Instant until; };  // Send its clients to the destination.
-struct HoldClients { GuestIndex guest; };  // They wait here, and are no longer sent on.
-struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged; send the receipt.
+// Its clients are to be sent to the destination from the first instant, or once it is retired or put
+// in quarantine, until the second.
+struct Redirect { GuestIndex guest; Instant from; Instant until; };
+struct HoldClients { GuestIndex guest; };  // That is called off, since it is on its way home.
+struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged, with its replies; send the receipt.
 struct Resend { GuestIndex guest; };       // The pages that came with the Returned.
 struct NoteEpoch { GuestIndex guest; Epoch epoch; };
 struct RunAhead { GuestIndex guest; };     // It executes here, though its round is not settled.
 // If it is still in quarantine, it is a resident again, in this epoch.
 struct Reinstate { GuestIndex guest; Epoch epoch; };
-struct Retire { GuestIndex guest; };       // Free this copy, and go on sending its clients on.
+struct Retire { GuestIndex guest; };       // Free this copy, and send its clients on.
 
 // The destination's.
-struct Borrow { GuestIndex guest; uint32_t loan; bool on_loan; };  // Hold its output, and start it.
-// It executes until the first instant, and turns its clients away from the second.
-struct SetLease { GuestIndex guest; Instant until; Instant turn_away_at; };
+struct Borrow { GuestIndex guest; uint32_t loan; bool on_loan; };  // Start it.
+struct SetLease { GuestIndex guest; Instant until; };
 struct SetExpiry { GuestIndex guest; Instant at; };  // It ends itself then, should its agent die.
-struct ReleaseOutput { GuestIndex guest; uint64_t checkpoint; };  // Up to that one.
+struct NoteReceipt { GuestIndex guest; uint64_t checkpoint; };  // The source has all up to that one.
 struct TakeLastCheckpoint { GuestIndex guest; };     // And leave it paused.
 struct RepeatCheckpoints { GuestIndex guest; };      // The next has all that has had no receipt.
-struct SendHome { GuestIndex guest; };               // Its clients. The source will keep them.
-// Release no more of its output, and list the pages that the source may lack, for each Returned to
-// carry. Send its clients home as soon as the source cannot be sending them here.
+// List the pages that the source may lack, for each Returned to carry.
 struct RollBack { GuestIndex guest; };
 struct Call { GuestIndex guest; };         // Wake its process. Answered by Answered, if that runs.
 struct Kill { GuestIndex guest; };         // Its process. Answered by Died.
@@ -210,7 +211,7 @@ struct Kill { GuestIndex guest; };         // Its process. Answered by Died.
 using Effect = std::variant<
     Send, HangUp, Pause, Destroy, Resume, NoteRound, NoteCommit, Quarantine, Discard,
     HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, RunAhead, Reinstate, Retire,
-    Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, SendHome,
+    Borrow, SetLease, SetExpiry, NoteReceipt, TakeLastCheckpoint, RepeatCheckpoints,
     RollBack, Call, Kill>;
 
 // clang-format on

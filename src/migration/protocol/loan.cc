@@ -50,18 +50,10 @@ Next on(Pausing state, Paused, GuestIndex guest, Turn& turn) {
   return lent;
 }
 
-// Every redirection ends by itself, since it must not outlive the loan even if this agent dies.
+// It begins and ends by itself, since the destination needs no more of this agent to commit.
 void redirect(const Lent& state, GuestIndex guest, Turn& turn) {
   if (!state.redirecting) return;
-  turn.order(Redirect{
-      guest, state.has_leave ? turn.now + kLongestRedirect : turn.facts.lease_end - kLeaseSlack});
-}
-
-// Until then its clients wait here. There they could wait for a handover that has been lost.
-Next on(Lent state, Running, GuestIndex guest, Turn& turn) {
-  state.redirecting |= !state.standing_until;
-  redirect(state, guest, turn);
-  return state;
+  turn.order(Redirect{guest, turn.facts.lease_end + kDoubtWait, turn.now + kLongestRedirect});
 }
 
 Next on(const Lent& state, Renew, GuestIndex guest, Turn& turn) {
@@ -94,7 +86,7 @@ Next on(const S& state, const Checkpoint& checkpoint, GuestIndex guest, Turn& tu
 }
 
 Next on(Lent state, Enrolled, GuestIndex guest, Turn& turn) {
-  state.has_leave = state.redirecting = true;  // Its digests may have overtaken the Running.
+  state.has_leave = state.redirecting = true;
   redirect(state, guest, turn);
   if (state.standing_until) state.standing_until = turn.now + kRegistryWait;
   return state;
@@ -149,7 +141,8 @@ Next on(const Lent& state, Stalled, GuestIndex guest, Turn& turn) {
   return kStay;
 }
 
-Next on(const Lent& state, const In<LinkLost, GiveUp> auto&, GuestIndex guest, Turn& turn) {
+Next on(const Lent& state, const In<Overdue, LinkLost, GiveUp> auto&, GuestIndex guest,
+        Turn& turn) {
   if (state.has_leave) return kStay;
   return recall(state, /*gently=*/false, guest, turn);
 }
@@ -269,7 +262,7 @@ Borrowed with_lease(Borrowed state, GuestIndex guest, Turn& turn) {
                                 ? turn.facts.lease_end
                                 : std::max(turn.facts.lease_end, turn.now + kShortestLease);
   if (lease_end > turn.now) state.revoke_at = std::max(state.revoke_at, lease_end + kLapseGrace);
-  turn.order(SetLease{guest, state.on_loan ? turn.facts.lease_end : Instant{}, state.revoke_at});
+  turn.order(SetLease{guest, state.on_loan ? turn.facts.lease_end : Instant{}});
   return state;
 }
 
@@ -315,7 +308,7 @@ bool release(Checkpoints& checkpoints, Applied applied, Turn& turn) {
     turn.protocol_error("a checkpoint was acknowledged out of turn");
     return false;
   }
-  turn.order(ReleaseOutput{applied.guest, applied.number});
+  turn.order(NoteReceipt{applied.guest, applied.number});
   checkpoints.applied = applied.number;
   return true;
 }
@@ -407,7 +400,6 @@ Next on(const Borrowed& state, Unenrolled, GuestIndex guest, Turn& turn) {
 }
 
 Next on(Borrowed state, Recall recall, GuestIndex guest, Turn& turn) {
-  turn.order(SendHome{guest});
   if (state.has_leave) {
     state.recalled = true;
     return state;
@@ -420,11 +412,6 @@ Next on(Borrowed state, Recall recall, GuestIndex guest, Turn& turn) {
 
 Next on(const Returning& state, Recall, GuestIndex guest, Turn& turn) {
   return revoke(state.loan, guest, turn);
-}
-
-Next on(Revoking, Recall, GuestIndex guest, Turn& turn) {
-  turn.order(SendHome{guest});
-  return kStay;
 }
 
 Next on(Returning state, Checkpoint checkpoint, GuestIndex, Turn&) {
@@ -445,9 +432,7 @@ Next on(Revoking state, Paused, GuestIndex guest, Turn& turn) {
 }
 
 // Its handover, or the first Returned, was lost with a link.
-template <In<Arriving, Dropped> S>
-Next on(const S&, const Recall& recall, GuestIndex guest, Turn& turn) {
-  if (std::same_as<S, Arriving>) turn.order(SendHome{guest});
+Next on(const In<Arriving, Dropped> auto&, const Recall& recall, GuestIndex guest, Turn& turn) {
   turn.send(Returned{guest, recall.loan});
   return kStay;
 }

@@ -3,17 +3,16 @@
 // One guest's loan: who may execute it, and what its clients may see. There is one of these
 // machines at either end for each guest.
 //
-// The guest executes on the destination only under a lease, and its output leaves only once the
-// source has the checkpoint that it depends on. It executes on the source again only when the
-// destination has returned it, or the last lease that was granted is surely over.
+// The guest executes on the destination only under a lease. It executes on the source again only
+// when the destination has returned it, or the last lease that was granted is surely over.
 //
 // Until the guest has leave to commit, either end may end its loan at any time, and the migration
 // goes on. The destination then says which pages the source may not have seen it write. Those are
 // sent again, and the guest can be lent anew.
 //
-// The two ends never send its clients to each other. Until it gives leave, the source sends them on
-// only under the lease. The destination sends them home only once the source knows that the loan is
-// over, or can have given neither leave nor a lease that still runs.
+// Its clients stay with the source (hypervisor/request_queue.h), and the destination serves none of
+// its own until the guest is its resident. The source sends them on when it hears of that, or has
+// given leave and then heard nothing for too long.
 
 #include "migration/protocol/turn.h"
 
@@ -35,7 +34,7 @@ struct Lent {
   // Without a loan, or once a checkpoint could not be applied, it stands still until the commit, but
   // no longer than this.
   std::optional<Instant> standing_until;
-  bool redirecting = false;  // Its clients are sent on.
+  bool redirecting = false;  // Its leave may yet be taken, so its clients may have to follow.
 };
 // Its copy on the destination has died with its leave, so whatever etcd comes to say, no other can
 // ever run. It runs here meanwhile, and its round is settled as if it were still lent.

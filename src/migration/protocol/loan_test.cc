@@ -23,9 +23,8 @@ TEST(SourceLoan, TheWayOut) {
       {Pausing{2, true, at(9s)}, Tick{}, "!GiveUp(aborted)"},
       {pausing, Paused{kA}, "Lent(2 no 0 - no), HandOver(0 2 yes)"},
       {Pausing{2, false}, Paused{kA}, "Lent(2 no 0 14800ms no), HandOver(0 2 no)"},
-      {Lent{2}, Running{kA}, "Lent(2 no 0 - yes), Redirect(0 10300ms)", kLeased},
-      {Lent{.redirecting = true}, Renew{}, "Redirect(0 10300ms)", kLeased},
-      {Lent{.has_leave = true, .redirecting = true}, Renew{}, "Redirect(0 490000ms)", kLeased},
+      {Lent{2}, Running{kA}, "", kLeased},
+      {Lent{.has_leave = true, .redirecting = true}, Renew{}, "Redirect(0 12400ms 490000ms)", kLeased},
       {Lent{2}, Renew{}, "", kLeased},
       {Lent{2, false, 0, at(11s)}, Running{kA}, ""},
       {Recalling{2}, Running{kA}, ""},
@@ -69,9 +68,9 @@ TEST(SourceLoan, WhileItIsAway) {
       {Lent{2, false, 0, at(10s)}, Tick{},
        "Reconciling(2 19800ms), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)", kLeased},
 
-      {lent, Enrolled{kA}, "Lent(2 yes 3 - yes), Redirect(0 490000ms)"},
+      {lent, Enrolled{kA}, "Lent(2 yes 3 - yes), Redirect(0 2000ms 490000ms)"},
       {Lent{2, false, 0, at(11s)}, Enrolled{kA},
-       "Lent(2 yes 0 12000ms yes), Redirect(0 490000ms)"},
+       "Lent(2 yes 0 12000ms yes), Redirect(0 2000ms 490000ms)"},
       {with_leave, Moved{kA}, "Gone(yes), Retire(0)"},
       {with_leave, Deleted{kA}, "Gone(no), Destroy(0)"},
       {Gone{true}, Ended{}, ""},
@@ -95,6 +94,8 @@ TEST(SourceLoan, TheWayHome) {
       {Lent{2, false, 0, at(11s)}, Wanted{kA}, taken, kLeased},
       {lent, LinkLost{}, told, kLeased},
       {lent, GiveUp{}, told, kLeased},
+      {lent, Overdue{kA}, told, kLeased},
+      {with_leave, Overdue{kA}, "", kLeased},
       {lent, Rejected{kA}, told, kLeased},
       {lent, Ended{}, told, kLeased},
       {lent, Tick{}, "", kLeased},
@@ -139,13 +140,13 @@ TEST(DestinationLoan, TheWayIn) {
       {Arriving{}, Tick{}, "SetExpiry(0 43500ms)"},
       {Arriving{1}, HandedOver{kA, 2},
        "Borrowed(2 yes no 10600ms Checkpoints(0 0) no), Borrow(0 2 yes), Send(Running(0)), "
-       "SetLease(0 10400ms 10600ms)", kLeased},
+       "SetLease(0 10400ms)", kLeased},
       {Arriving{1}, HandedOver{kA, 2, false},
        "Borrowed(2 no no 10600ms Checkpoints(0 0) no), Borrow(0 2 no), Send(Running(0)), "
-       "SetLease(0 0ms 10600ms)", kLeased},
+       "SetLease(0 0ms)", kLeased},
       {Arriving{1}, HandedOver{kA, 2},
        "Borrowed(2 yes no 10200ms Checkpoints(0 0) no), Borrow(0 2 yes), Send(Running(0)), "
-       "SetLease(0 0ms 10200ms)"},
+       "SetLease(0 0ms)"},
       {Borrowed{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
       {Returning{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
       {Revoking{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
@@ -159,16 +160,16 @@ TEST(DestinationLoan, WhileItIsHere) {
   const Borrowed with_leave{2, true, true, at(9s), {5, 3}};
   EXPECT_EQ("", failures<State>({
       {running, Grant{},
-       "Borrowed(2 yes no 10600ms Checkpoints(5 3) no), SetLease(0 10400ms 10600ms)", kLeased},
+       "Borrowed(2 yes no 10600ms Checkpoints(5 3) no), SetLease(0 10400ms)", kLeased},
       {Borrowed{2}, Grant{},
-       "Borrowed(2 no no 10600ms Checkpoints(0 0) no), SetLease(0 0ms 10600ms)", kLeased},
+       "Borrowed(2 no no 10600ms Checkpoints(0 0) no), SetLease(0 0ms)", kLeased},
       {Returning{2}, Grant{}, "", kLeased},
       {Revoking{2}, Grant{}, "", kLeased},
       {Arriving{2}, Grant{}, "", kLeased},
 
       {running, Checkpoint{kA, 2, 6}, "Borrowed(2 yes no 10100ms Checkpoints(6 3) no)"},
-      {running, Applied{kA, 4}, "Borrowed(2 yes no 10100ms Checkpoints(5 4) no), ReleaseOutput(0 4)"},
-      {running, Applied{kA, 5}, "Borrowed(2 yes no 10100ms Checkpoints(5 5) no), ReleaseOutput(0 5)"},
+      {running, Applied{kA, 4}, "Borrowed(2 yes no 10100ms Checkpoints(5 4) no), NoteReceipt(0 4)"},
+      {running, Applied{kA, 5}, "Borrowed(2 yes no 10100ms Checkpoints(5 5) no), NoteReceipt(0 5)"},
       {running, Applied{kA, 3}, "!GiveUp(aborted)"},
       {running, Applied{kA, 6}, "!GiveUp(aborted)"},
       {Revoking{2}, Applied{kA, 4}, ""},
@@ -193,7 +194,7 @@ TEST(DestinationLoan, TheWayBack) {
   const Returning returning{2, at(11s), {5, 3}, false};
   const Returning last_taken{2, at(11s), {5, 3}, true};
   const std::string revoked = "Revoking(2 20000ms), Pause(0), !LoanEnded(0)";
-  const std::string recalled = "Revoking(2 20000ms), SendHome(0), Pause(0), !LoanEnded(0)";
+  const std::string recalled = "Revoking(2 20000ms), Pause(0), !LoanEnded(0)";
   EXPECT_EQ("", failures<State>({
       {running, Overdue{kA}, revoked},
       {running, LinkLost{}, revoked},
@@ -204,20 +205,20 @@ TEST(DestinationLoan, TheWayBack) {
       {with_leave, Overdue{kA}, "!GiveUp(aborted)"},
       {with_leave, Overdue{kA}, "", kTroubled},
       {with_leave, LinkLost{}, ""},
-      {with_leave, Recall{kA, 2}, "Borrowed(2 yes yes 9000ms Checkpoints(5 3) yes), SendHome(0)"},
+      {with_leave, Recall{kA, 2}, "Borrowed(2 yes yes 9000ms Checkpoints(5 3) yes)"},
       {Borrowed{2, true, true, at(9s), {}, true}, Grant{}, "", kLeased},
       {with_leave, Unenrolled{kA},
        "Revoking(2 20000ms), SetExpiry(0 13500ms), Pause(0), !LoanEnded(0)"},
       {with_leave, Tick{}, ""},
 
       {running, Recall{kA, 2, true},
-       "Returning(2 11000ms Checkpoints(5 3) no), SendHome(0), TakeLastCheckpoint(0), "
+       "Returning(2 11000ms Checkpoints(5 3) no), TakeLastCheckpoint(0), "
        "!LoanEnded(0)"},
       {returning, Checkpoint{kA, 2, 6, true}, "Returning(2 11000ms Checkpoints(6 3) yes)"},
-      {returning, Applied{kA, 5}, "Returning(2 11000ms Checkpoints(5 5) no), ReleaseOutput(0 5)"},
-      {last_taken, Applied{kA, 4}, "Returning(2 11000ms Checkpoints(5 4) yes), ReleaseOutput(0 4)"},
+      {returning, Applied{kA, 5}, "Returning(2 11000ms Checkpoints(5 5) no), NoteReceipt(0 5)"},
+      {last_taken, Applied{kA, 4}, "Returning(2 11000ms Checkpoints(5 4) yes), NoteReceipt(0 4)"},
       {last_taken, Applied{kA, 5},
-       "Arriving(2), ReleaseOutput(0 5), RollBack(0), Send(Returned(0 2))"},
+       "Arriving(2), NoteReceipt(0 5), RollBack(0), Send(Returned(0 2))"},
       {last_taken, Applied{kA, 6}, "!GiveUp(aborted)"},
       {returning, Tick{}, ""},
       {Returning{2, at(10s)}, Tick{}, revoked},
@@ -227,10 +228,10 @@ TEST(DestinationLoan, TheWayBack) {
 
       {Revoking{2, at(11s)}, Tick{}, ""},
       {Revoking{2, at(9s)}, Tick{}, "!GiveUp(aborted)"},
-      {Revoking{2}, Recall{kA, 2}, "SendHome(0)"},
+      {Revoking{2}, Recall{kA, 2}, ""},
       {Revoking{2}, Paused{kA}, "Arriving(2), RollBack(0), Send(Returned(0 2))"},
-      {Arriving{2}, Recall{kA, 2}, "SendHome(0), Send(Returned(0 2))"},
-      {Arriving{2}, Recall{kA, 3}, "SendHome(0), Send(Returned(0 3))"},
+      {Arriving{2}, Recall{kA, 2}, "Send(Returned(0 2))"},
+      {Arriving{2}, Recall{kA, 3}, "Send(Returned(0 3))"},
       {Dropped{}, Recall{kA, 2}, "Send(Returned(0 2))"},
       {Resident{}, Recall{kA, 2}, ""},
   }));

@@ -31,8 +31,7 @@ constexpr Duration lease_for(Duration shortest_round_trip, Duration slowest_roun
 inline constexpr Duration kLeaseSlack = 100ms;
 inline constexpr Duration kLeaseWait = kLongestLease + kLeaseSlack;
 
-// The destination gives a loan up this long after its lease. By then the source has too, so the
-// clients that it sends home are not sent back.
+// The destination gives a loan up this long after its lease. By then the source has too.
 inline constexpr Duration kLapseGrace = 2 * kLeaseSlack;
 
 static_assert(lease_for(5ms, 1h) + kLapseGrace < 1s, "P4: on a short path it answers within 1 s");
@@ -43,9 +42,11 @@ static_assert(2 * kLongestLease + kLapseGrace < 5s, "P4: and within 5 s on any")
 inline constexpr Duration kLongestPathForLoans = 600ms;
 static_assert(2 * kLongestPathForLoans + 2 * kLeaseSlack < kLongestLease);
 
-// A guest with leave may commit without its source, whose process therefore sends its clients on
-// for this long after the destination was last heard. No other VM gets that address for ten
-// minutes.
+// A guest with leave may commit without its source. If the source has not found that out so long
+// after the last lease, the guest's process there sends its clients on, in case it has.
+inline constexpr Duration kDoubtWait = 2s;
+// It does so for this long after the destination was last heard. No other VM gets that address for
+// ten minutes.
 inline constexpr Duration kLongestRedirect = 8min;
 
 // P10: until it has leave, no guest is kept from running for longer than this. One that is handed
@@ -71,6 +72,7 @@ inline constexpr Duration kDefaultResumeWithin = 30s;
 // After a commit, the destination has this long to list its arrivals, before the source lists none.
 // A sound one needs milliseconds.
 inline constexpr Duration kConfirmationWait = 1500ms;
+static_assert(kConfirmationWait < kDoubtWait, "a guest that is taken back keeps its clients");
 static_assert(kSilenceLimit + kConfirmationWait < 5s, "a frozen destination costs no more than P4");
 
 // Guests wait on the destination for etcd for this long, and then go home.

@@ -17,7 +17,8 @@ void Payload::resize(size_t bytes) {
 Status reject_data(const wire::Header& header) {
   const bool data = header.has_offer() || header.has_map() || header.has_frames() ||
                     header.has_stale() || header.has_fetch() || header.has_handover() ||
-                    header.has_checkpoints() || header.has_applied() || header.has_digests();
+                    header.has_checkpoints() || header.has_applied() || header.has_digests() ||
+                    header.has_requests() || header.has_last_replies();
   if (!data) return ok();
   return protocol_error("message {} came out of turn", static_cast<int>(header.kind_case()));
 }
@@ -56,5 +57,25 @@ wire::Digest to_wire(const Digest& digest) {
 }
 
 Digest from_wire(const wire::Digest& digest) { return {digest.sum(), digest.weighted_sum()}; }
+
+wire::Excerpt to_wire(Excerpt excerpt) {
+  wire::Excerpt encoded;
+  encoded.set_offset(excerpt.offset);
+  encoded.set_bytes(std::move(excerpt.bytes));
+  encoded.set_consumed(excerpt.consumed);
+  return encoded;
+}
+
+Excerpt from_wire(const wire::Excerpt& excerpt) {
+  constexpr uint64_t kMost = uint64_t{1} << 62;  // So that no sum overflows.
+  return {std::min(excerpt.offset(), kMost), excerpt.bytes(), std::min(excerpt.consumed(), kMost)};
+}
+
+void add_excerpt(wire::Excerpts& list, GuestIndex guest, uint32_t loan, Excerpt excerpt) {
+  wire::Excerpts::Guest& added = *list.add_guests();
+  added.set_guest(raw(guest));
+  added.set_loan(loan);
+  *added.mutable_excerpt() = to_wire(std::move(excerpt));
+}
 
 }  // namespace caravan

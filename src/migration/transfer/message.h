@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "hypervisor/digest.h"
+#include "hypervisor/request_queue.h"
 #include "proto/wire.pb.h"
 
 namespace caravan {
@@ -77,6 +78,9 @@ std::vector<PageNumber> to_pages(const google::protobuf::RepeatedField<uint32_t>
 
 wire::Digest to_wire(const Digest& digest);
 Digest from_wire(const wire::Digest& digest);
+wire::Excerpt to_wire(Excerpt excerpt);
+Excerpt from_wire(const wire::Excerpt& excerpt);
+void add_excerpt(wire::Excerpts& list, GuestIndex guest, uint32_t loan, Excerpt excerpt);
 
 // Sets of pages, as a bit for each.
 inline std::string make_bits(uint32_t size) { return std::string((size + 7UL) / 8, '\0'); }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "migration/transfer/addresses.h"
 #include "migration/transfer/map_codec.h"
 #include "migration/transfer/page_readers.h"
 
@@ -77,7 +76,6 @@ void Sender::describe(wire::Offer& offer) const {
     guest.set_pages(vm->memory().pages());
     guest.set_boot(std::string(vm->execution().boot()));
     guest.set_paused(vm->paused());
-    put_address(guest, vm->output().address());
     guest.set_secret(vm->provenance().secret.str());
   }
   const FramesLocked locked(store_);

@@ -16,7 +16,6 @@ INTERPRETERS = {".py": [sys.executable, "-B"], ".sh": ["bash"]}
 
 # These race the programs or time them, and so may miss their defects.
 TIMED = {
-    "deep-queue-breaks-a-lent-vms-requests",
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",
     "snapshot-fails-while-a-leader-is-elected",

@@ -28,19 +28,11 @@ def make_vms(lab, *names, size="64MiB", host="a"):
     return lab.vms()[names[0]]["address"]
 
 
-def lend(lab, home):
-    """Begins a slow post-copy from a to b. Returns its id, and the address at which the VM runs
-    on loan."""
+def lend(lab):
+    """Begins a slow post-copy from a to b, and returns its id once a VM is on loan."""
     id = lab.begin("drain", "a", "--to", "b", "--mode", "postcopy", "--bandwidth", "10mbit")
-    moved = wait(
-        lambda: (reply := resp(home, "PING", timeout=10)).startswith(b"-MOVED") and reply, 20, 0.05
-    )
-    assert moved, "the VM was not lent"
-    away = moved.split()[2].decode()
-    assert wait(
-        lambda: resp(away, "PING", timeout=10) == b"+PONG", 10
-    ), "the lent VM does not answer"
-    return id, away
+    assert wait(lambda: lab.show(id).get("vms_lent"), 20, 0.05), "no VM was lent"
+    return id
 
 
 def split(address):

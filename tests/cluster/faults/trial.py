@@ -5,13 +5,13 @@ import math
 import time
 
 from harness import DONE, PAGE, UNSETTLED, wait_until
-from harness.stops import LEASE_S
 
 from .catalogue import DESTINATION, FAULTS, PHASES, SOURCE, When
 from .history import longest_silence, silences
 from .lateness import Lateness
 from .reports import Limbo, assert_unknowns_explained
 
+LEASE_S = 0.4  # The shortest.
 RESUME_S = 5  # P4
 PROMPTLY_S = 1  # P4, where the round trip is short and the fault strikes the link or the loan.
 FREE_S = 10  # P5

@@ -48,7 +48,6 @@ class Writer(threading.Thread):
         self.client = GuestClient(address, timeout_s)
         self.acknowledged = {}  # (page, offset): bytes
         self.broken_requests = 0
-        self.breaks = []  # When each of those broke.
         self.last_acknowledged_sent_at = 0.0  # On time.monotonic().
         self.longest_silence_s = 0.0  # Between two acknowledgements.
         self._acknowledged_at = time.monotonic()
@@ -73,7 +72,6 @@ class Writer(threading.Thread):
             self.client("SETRANGE", *place, value)
         except BROKEN:
             self.broken_requests += 1
-            self.breaks.append(time.monotonic())
             return
         self.acknowledged[place] = value
         self.last_acknowledged_sent_at = sent_at

@@ -61,9 +61,7 @@ struct ControlBlock {
   std::atomic<uint64_t> steps = 0;     // `cpu.steps`, for reading without the gate.
   // How many times a clean page was marked dirty. The agent adds the pages that it marks itself.
   std::atomic<uint64_t> pages_dirtied = 0;
-  // The checkpoint that its newest held reply waits for. It rings when this grows, unless
-  // `polled`.
-  std::atomic<uint64_t> checkpoint_wanted = 0;
+  uint64_t padding = 0;
   // A fault of the workload does not hold up clients, nor the other way round.
   FaultLine workload_faults;
   FaultLine client_faults;
@@ -75,7 +73,7 @@ struct ControlBlock {
   // The guest executes only before this instant. It checks for itself, before each batch of steps
   // and after reading each request, because it can outlive its agent.
   std::atomic<Instant> lease_end = kNever;
-  // From this instant it closes every connection, unless it has `moved_to`.
+  // From this instant it serves no client, and closes every connection unless it has `moved_to`.
   std::atomic<Instant> turn_away_at = kNever;
   // The throttle: the workload waits while `pages_dirtied` has reached this, and rings when it
   // starts to. Clients are still served.
@@ -83,15 +81,12 @@ struct ControlBlock {
   // Whether the guest keeps a ReadSet, as it must on loan, and how it hashes pages for that.
   std::atomic<bool> tracks_reads = false;
   std::atomic<uint64_t> hash_seed = 0;
-  // Output commit. A reply made while `checkpoints_taken` is n may leave only once
-  // `checkpoints_acknowledged` is above n. The first changes only while the guest is stopped.
-  std::atomic<uint64_t> checkpoints_taken = 0;
-  std::atomic<uint64_t> checkpoints_acknowledged = kUnlimited;
-  // When this grows, the guest drops every reply that it has and closes every connection. It
-  // changes only while the guest is stopped, and before `checkpoints_acknowledged` does.
-  std::atomic<uint64_t> discards = 0;
-  // The agent is busy with checkpoints and will soon look at `checkpoint_wanted` anyway. It looks
-  // once more after clearing this.
+  uint64_t more_padding = 0;
+  // A guest that an earlier release has borrowed holds its replies until this is kUnlimited.
+  std::atomic<uint64_t> replies_released = kUnlimited;
+  uint64_t further_padding = 0;
+  // The agent is busy with checkpoints and will soon look for replies in the ClientQueue anyway, so
+  // the guest need not ring for them. It looks once more after clearing this.
   std::atomic<bool> polled = false;
   // A packed Endpoint. While it is not 0, every request is answered -MOVED, without the gate.
   std::atomic<uint64_t> moved_to = 0;
@@ -116,26 +111,25 @@ struct ControlBlock {
   // At this instant the guest opens the gate itself, if that may lapse.
   std::atomic<Instant> pause_lapses_at = Instant{};
 
-  // If `discards` grows to this count, the guest keeps its connections. Each reply that waits for a
-  // later checkpoint than `retracted_after` becomes a redirection to `retracted_to`. The count is 0
-  // while those two are being written.
-  std::atomic<uint64_t> retraction = 0;
-  std::atomic<uint64_t> retracted_after = 0;
-  std::atomic<uint64_t> retracted_to = 0;
+  std::array<uint64_t, 3> later_padding{};
 
-  // What `moved_to` and `retracted_to` stand for, if that is an IPv6 address.
+  // What `moved_to` and `may_move_to` stand for, if that is an IPv6 address.
   SharedEndpoint moved_to_ipv6;
-  SharedEndpoint retracted_to_ipv6;
+  SharedEndpoint unused_endpoint;
   // The agent sets the first when it starts a process, and the second if the host's address has
   // changed. The guest then listens there as well, and sets the first.
   SharedEndpoint listens_at;
   SharedEndpoint shall_listen_at;
 
-  // For each page that clients may write: when it last came from another host. The agent writes it
-  // while the guest is stopped.
-  std::array<Instant, 16> written_elsewhere_by{};
+  std::array<uint64_t, 16> last_padding{};
+
+  // The guest has leave to commit, and may move without this host's knowledge. So from the instant
+  // on, the first stands in for `moved_to`, and requests that are still queued count as broken.
+  std::atomic<uint64_t> may_move_to = 0;
+  std::atomic<Instant> may_have_moved_at = Instant{};
 };
 
+static_assert(offsetof(ControlBlock, listens_at) == 3488, "running guests keep their layout");
 static_assert(std::atomic<Instant>::is_always_lock_free);
 
 }  // namespace caravan

@@ -21,9 +21,15 @@ constexpr size_t page_table_offset(uint32_t pages) {
   return read_set_offset(pages) + log_bytes(pages);
 }
 
-constexpr size_t region_bytes(uint32_t pages) {
+constexpr size_t page_table_end(uint32_t pages) {
   return page_table_offset(pages) + pages * sizeof(PageTable::Entry);
 }
+
+constexpr size_t queue_offset(uint32_t pages) {
+  return (page_table_end(pages) + kPageBytes - 1) / kPageBytes * kPageBytes;
+}
+
+constexpr size_t region_bytes(uint32_t pages) { return queue_offset(pages) + sizeof(ClientQueue); }
 
 }  // namespace
 
@@ -46,7 +52,8 @@ Result<GuestRegion> GuestRegion::map(Fd fd) {
   const auto* const control = file.at<ControlBlock>(0);
   if (file.size() < sizeof(ControlBlock) ||
       control->layout_version != ControlBlock::kLayoutVersion ||
-      file.size() != region_bytes(control->pages)) {
+      (file.size() != region_bytes(control->pages) &&
+       file.size() != page_table_end(control->pages))) {
     return invalid("the VM's shared memory was laid out by an incompatible version of Caravan");
   }
   const uint32_t pages = control->pages;
@@ -68,6 +75,11 @@ ReadSet GuestRegion::read_set() const {
 
 PageTable GuestRegion::page_table() const {
   return PageTable({file_.at<PageTable::Entry>(page_table_offset(pages_)), pages_});
+}
+
+ClientQueue* GuestRegion::queue() const {
+  return file_.size() == region_bytes(pages_) ? file_.at<ClientQueue>(queue_offset(pages_))
+                                              : nullptr;
 }
 
 std::span<std::byte, GuestRegion::kAgentAreaBytes> GuestRegion::agent_area() const {

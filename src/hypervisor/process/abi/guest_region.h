@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "hypervisor/process/abi/client_queue.h"
 #include "hypervisor/process/abi/control_block.h"
 #include "hypervisor/process/abi/dirty_log.h"
 #include "hypervisor/process/abi/page_table.h"
@@ -28,7 +29,7 @@ enum GuestFd : int {
 
 // The shared memory of one guest:
 //
-//   | control block | the agent's area | dirty log | read set | page table |
+//   | control block | the agent's area | dirty log | read set | page table | clients' queue |
 class GuestRegion {
  public:
   static constexpr size_t kAgentAreaBytes = 64 * 1024;
@@ -44,6 +45,7 @@ class GuestRegion {
   DirtyLog dirty_log() const;
   ReadSet read_set() const;
   PageTable page_table() const;
+  ClientQueue* queue() const;  // Null in a region that an earlier release made.
   // What the agent must remember even if it is killed. It starts as zeros; the guest ignores it.
   std::span<std::byte, kAgentAreaBytes> agent_area() const;
 

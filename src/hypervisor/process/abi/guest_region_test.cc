@@ -33,6 +33,14 @@ TEST(GuestRegion, ASecondMappingSeesTheSameGuest) {
   EXPECT_TRUE(second.page_table().get(PageNumber{99}).writable);
 }
 
+TEST(GuestRegion, OneThatAnEarlierReleaseMadeHasNoQueue) {
+  constexpr off_t kBytesInTheFirstRelease = 70'080;
+  const GuestRegion region = GuestRegion::create(100, "").value();
+  EXPECT_NE(region.queue(), nullptr);
+  ASSERT_EQ(::ftruncate(region.fd(), kBytesInTheFirstRelease), 0);
+  EXPECT_EQ(GuestRegion::map(Fd(::dup(region.fd()))).value().queue(), nullptr);
+}
+
 TEST(GuestRegion, RefusesAnotherLayout) {
   const GuestRegion region = GuestRegion::create(100, "").value();
   ++region.control().layout_version;

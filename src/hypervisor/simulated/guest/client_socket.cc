@@ -84,7 +84,7 @@ void ClientSocket::receive(Instant now) {
     connection_.hang_up({}, last_arrival());
     connection_.end_input();
   }
-  if (bytes > 0) connection_.receive({buffer.data(), bytes}, last_arrival());
+  if (bytes > 0) connection_.receive({buffer.data(), bytes});
   if (jam_) {
     jam_->unread -= bytes;
     jam_->drawn = true;

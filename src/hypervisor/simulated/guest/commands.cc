@@ -101,8 +101,6 @@ ReplyOrFault ping(Words words, Mmu&) {
   return words.size() == 1 ? Reply{"+PONG\r\n"} : bulk(words[1]);
 }
 
-ReplyOrFault quit(Words, Mmu&) { return Reply{.bytes = kOk, .last = true}; }
-
 // Redis' tools and libraries send the rest when they connect.
 
 Reply select(Words words) {
@@ -139,7 +137,7 @@ constexpr Command kCommands[] = {
     {"SETRANGE", 4, 4, set_range, "write"},
     {"PING", 1, 2, ping},
     {"ECHO", 2, 2, ping},
-    {"QUIT", 1, 1, quit},
+    {"QUIT", 1, 1, nullptr},
     {"SELECT", 2, 2, nullptr, {}, select},
     {"CLIENT", 2, 4, nullptr, {}, client},
     {"CONFIG", 3, 4, nullptr, {}, config},
@@ -188,9 +186,7 @@ std::optional<Reply> describe_cluster(const Request& request, Endpoint node) {
 }
 
 Reply reject(const Request& request) {
-  return {.bytes = refusal("Protocol error: {}", request.violation).bytes,
-          .last = true,
-          .stateless = true};
+  return {.bytes = refusal("Protocol error: {}", request.violation).bytes, .last = true};
 }
 
 // What any of the guest's addresses answers, if it takes the guest to be at `node`.
@@ -199,16 +195,13 @@ std::optional<Reply> answer_anywhere(const Request& request, Endpoint node) {
   const Command* const command = command_of(request);
   const bool greets = command != nullptr && command->greet != nullptr &&
                       command->takes(request.words) && !request.oversized;
-  std::optional<Reply> reply =
-      greets ? command->greet(request.words) : describe_cluster(request, node);
-  if (reply) reply->stateless = true;
-  return reply;
+  return greets ? command->greet(request.words) : describe_cluster(request, node);
 }
 
 }  // namespace
 
-ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
-  if (std::optional<Reply> reply = answer_anywhere(request, address)) return *std::move(reply);
+std::optional<Reply> answer_without_guest(const Request& request, Endpoint address) {
+  if (std::optional<Reply> reply = answer_anywhere(request, address)) return reply;
   if (request.oversized) return refusal("a value has at most {} bytes, one page", kPageBytes);
   const Words words = request.words;
   const Command* const command = command_of(request);
@@ -218,7 +211,19 @@ ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
   }
   if (!command->takes(words))
     return refusal("wrong number of arguments for '{}' command", words[0]);
-  return command->run(words, memory);
+  if (command->name == "QUIT") return Reply{.bytes = kOk, .last = true};
+  return std::nullopt;
+}
+
+ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
+  if (std::optional<Reply> reply = answer_without_guest(request, address)) return *std::move(reply);
+  return command_of(request)->run(request.words, memory);
+}
+
+std::string to_bytes(const Request& request) {
+  std::string bytes = fmt::format("*{}\r\n", request.words.size());
+  for (const std::string& word : request.words) bytes += bulk(word).bytes;
+  return bytes;
 }
 
 std::optional<uint32_t> page_written_by(const Request& request) {
@@ -248,7 +253,7 @@ std::optional<Reply> TransactionFilter::refuse(const Request& request, bool more
   if (place_ == Place::kOutside || is("QUIT")) return std::nullopt;
   if (place_ == Place::kBehind || is("EXEC") || is("DISCARD"))
     place_ = more ? Place::kBehind : Place::kOutside;
-  const auto say = [](const char* bytes) { return Reply{.bytes = bytes, .stateless = true}; };
+  const auto say = [](const char* bytes) { return Reply{bytes}; };
   if (is("MULTI")) return say("-ERR a VM has no transactions\r\n");
   if (is("EXEC")) return say("-EXECABORT a VM has no transactions, so nothing was executed\r\n");
   if (is("DISCARD")) return say(kOk);

@@ -15,16 +15,22 @@ namespace caravan {
 
 struct Reply {
   std::string bytes;
-  bool last = false;       // Close the connection after it.
-  bool stateless = false;  // It would be the same whatever the guest had done.
-  bool sends_on = false;   // It is MOVED.
+  bool last = false;      // Close the connection after it.
+  bool sends_on = false;  // It is MOVED.
 };
 
 // A request that faults has changed nothing, and is to be executed again.
 using ReplyOrFault = std::variant<Reply, Fault>;
 
+// No reply of `execute` that needs the guest is longer.
+inline constexpr size_t kMostReplyBytes = kPageBytes + 64;
+
 // `address` is the guest's own.
 ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address);
+// What that gives, if the request needs nothing of the guest, not even that it runs.
+std::optional<Reply> answer_without_guest(const Request& request, Endpoint address);
+// As a client would send it.
+std::string to_bytes(const Request& request);
 
 // The client page that it would write to, if any.
 std::optional<uint32_t> page_written_by(const Request& request);
@@ -33,7 +39,7 @@ bool has_key(const Request& request);
 
 // The reply of a guest that is now at `address`. Nothing is executed.
 Reply redirect(const Request& request, Endpoint address);
-// What that is for any request whose reply is not stateless.
+// What that is for any request that needs the guest.
 std::string redirection(Endpoint address);
 
 // A VM has no transactions. To close the connection would not stop one, since a client may connect

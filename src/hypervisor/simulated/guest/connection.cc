@@ -11,9 +11,8 @@ constexpr size_t kMaxBatchBytes = 64 * kKiB;
 
 }  // namespace
 
-void Connection::receive(std::string_view bytes, Instant arrived_by) {
+void Connection::receive(std::string_view bytes) {
   if (input_ended_) return;
-  arrived_by_ = arrived_by;
   input_ += bytes;
   if (!request_) parse_input();
 }
@@ -56,21 +55,49 @@ void Connection::parse_input() {
   }
 }
 
-void Connection::answer(Reply reply, uint64_t checkpoint) {
-  sent_on_ |= reply.sends_on;
-  follows_another_ = has_more();
-  unsent_bytes_ += reply.bytes.size();
-  if (!output_.empty() && output_.back().checkpoint == checkpoint &&
-      output_.back().stateless == reply.stateless &&
-      output_.back().bytes.size() + reply.bytes.size() <= kMaxBatchBytes) {
-    output_.back().bytes += reply.bytes;
-    ++output_.back().replies;
-  } else {
-    output_.push_back({std::move(reply.bytes), checkpoint, reply.stateless});
+void Connection::append(std::list<Batch>& batches, std::string bytes) {
+  if (!batches.empty() && !batches.back().reserved &&
+      batches.back().bytes.size() + bytes.size() <= kMaxBatchBytes) {
+    batches.back().bytes += bytes;
+  } else if (!bytes.empty()) {
+    batches.push_back({std::move(bytes)});
   }
-  if (const auto page = hung_up_ ? page_written_by(*request_) : std::nullopt)
+}
+
+void Connection::answer(Reply reply) {
+  sent_on_ |= reply.sends_on;
+  unsent_bytes_ += reply.bytes.size();
+  append(deferred_.empty() ? output_ : deferred_, std::move(reply.bytes));
+  next_request(reply.last);
+}
+
+void Connection::defer(size_t bytes) {
+  deferred_.push_back({.reserved = bytes});
+  deferred_bytes_ += bytes;
+  unsent_bytes_ += bytes;
+  next_request(/*last=*/false);
+}
+
+void Connection::settle(std::optional<Reply> reply) {
+  if (deferred_.empty()) return;
+  if (!reply) {
+    for (const Batch& batch : std::exchange(deferred_, {})) unsent_bytes_ -= batch.bytes.size();
+    unsent_bytes_ -= std::exchange(deferred_bytes_, 0);
+    return next_request(/*last=*/true);
+  }
+  sent_on_ |= reply->sends_on;
+  deferred_bytes_ -= *deferred_.front().reserved;
+  unsent_bytes_ += reply->bytes.size() - *deferred_.front().reserved;
+  deferred_.front() = {std::move(reply->bytes)};
+  for (; !deferred_.empty() && !deferred_.front().reserved; deferred_.pop_front())
+    append(output_, std::move(deferred_.front().bytes));
+}
+
+void Connection::next_request(bool last) {
+  follows_another_ = has_more();
+  if (const auto page = hung_up_ && request_ ? page_written_by(*request_) : std::nullopt)
     leftovers_.at(*page) -= leftovers_.at(*page) > 0 ? 1 : 0;
-  if (reply.last) {
+  if (last) {
     leftovers_ = {};
     input_ended_ = true;
     input_parsed_ = input_.size();
@@ -83,19 +110,8 @@ void Connection::abandon() {
   input_ended_ = true;
 }
 
-void Connection::retract(uint64_t kept, std::string_view instead) {
-  for (Batch& batch : output_) {
-    if (std::exchange(batch.checkpoint, 0) <= kept || batch.stateless) continue;
-    sent_on_ = true;
-    unsent_bytes_ -= batch.bytes.size();
-    batch.bytes.clear();
-    for (size_t i = 0; i < batch.replies; ++i) batch.bytes += instead;
-    unsent_bytes_ += batch.bytes.size();
-  }
-}
-
 std::string_view Connection::output() const {
-  if (output_.empty() || output_.front().checkpoint > acknowledged_) return {};
+  if (output_.empty()) return {};
   return output_.front().bytes;
 }
 

@@ -24,7 +24,7 @@ class Connection {
 
   bool wants_input() const { return input_.empty() && !input_ended_; }
   bool input_ended() const { return input_ended_; }
-  void receive(std::string_view bytes, Instant arrived_by = kNever);
+  void receive(std::string_view bytes);
   // The client will send no more than `unread`, which is yet to be received. It had not hung up
   // before `open_at`, and all its bytes had arrived by then. Only the first call counts.
   void hang_up(std::string_view unread, Instant open_at = {});
@@ -38,12 +38,11 @@ class Connection {
   std::string_view output() const;  // The next bytes that may leave, if any.
   void sent(size_t bytes);
   void note_reading() { read_more_ = true; }  // Of bytes that were sent earlier.
-  bool finished() const { return input_ended_ && !request_ && output_.empty(); }
+  bool finished() const { return input_ended_ && !request_ && unsent_bytes_ == 0; }
 
   // The guest's side.
 
   const Request* request() const { return request_ ? &*request_ : nullptr; }
-  Instant arrived_by() const { return arrived_by_; }  // It had reached the machine by then.
   bool hung_up() const { return hung_up_; }
   bool backed_up() const { return backed_up_ && !hung_up_ && !input_ended_; }
   bool in_doubt() const { return hung_up() || backed_up(); }  // Its client may have given up.
@@ -62,33 +61,34 @@ class Connection {
   bool has_more() const { return !input_.empty(); }
   // If this gives a reply, answer with it.
   std::optional<Reply> refuse_transaction() { return transactions_.refuse(*request_, has_more()); }
-  // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
-  void answer(Reply reply, uint64_t checkpoint);
-  void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
+  void answer(Reply reply);  // To request().
+  // The same, with a reply that is yet to come. Until then it counts as so many unsent bytes.
+  void defer(size_t bytes);
+  // For the first request that is deferred. With no reply, the connection
+  // ends before that request.
+  void settle(std::optional<Reply> reply);
+  size_t deferred_bytes() const { return deferred_bytes_; }
   // Drops every request and reply, so that the connection is finished.
   void abandon();
-  // Puts `instead` in the place of each reply that waits for a later checkpoint than `kept`.
-  void retract(uint64_t kept, std::string_view instead);
   // Whether its client has taken any bytes since the last call.
   bool has_read_more() { return std::exchange(read_more_, false); }
   size_t unsent_bytes() const { return unsent_bytes_; }
 
  private:
-  // Replies that wait for the same checkpoint, joined so that they leave in one write.
+  // Replies that are joined, so that they leave in one write. Or the place of one that is deferred.
   struct Batch {
     std::string bytes;
-    uint64_t checkpoint = 0;
-    bool stateless = false;
-    size_t replies = 1;
+    std::optional<size_t> reserved;
   };
 
+  static void append(std::list<Batch>& batches, std::string bytes);
+  void next_request(bool last);
   void parse_input();
 
   RequestParser parser_;
   std::optional<Request> request_;
   std::string input_;  // Empty unless there is a request ahead of it.
   size_t input_parsed_ = 0;
-  Instant arrived_by_ = kNever;
   Instant open_until_{};
   bool backed_up_ = false;
   bool hung_up_ = false;
@@ -100,10 +100,11 @@ class Connection {
   bool follows_another_ = false;
 
   std::list<Batch> output_;
+  std::list<Batch> deferred_;  // From the first reply on that is yet to come.
+  size_t deferred_bytes_ = 0;
   size_t unsent_bytes_ = 0;
   bool read_more_ = false;
   bool unacknowledged_ = false;
-  uint64_t acknowledged_ = 0;
 };
 
 }  // namespace caravan

@@ -55,17 +55,26 @@ Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& 
              Endpoint address)
     : address_(address),
       control_(region.control()),
+      queue_(region.queue()),
       memory_(region, arena),
       workload_(spec, region.pages()),
-      pacer_(spec) {}
+      pacer_(spec) {
+  if (queue_ != nullptr) waiting_room_.emplace(*queue_, std::bind_front(&Guest::find, this));
+}
 
 Connection& Guest::connection(int id, Instant unseen_since) {
   const auto [found, is_new] = clients_.try_emplace(id);
   if (is_new) {
-    found->second.serial = ++clients_ever_;
+    found->second.name = {id, ++clients_ever_};
     found->second.connection.was_open_at(unseen_since);
   }
   return found->second.connection;
+}
+
+Connection* Guest::find(WaitingRoom::Client client) {
+  const auto found = clients_.find(client.id);
+  const bool present = found != clients_.end() && found->second.name.serial == client.serial;
+  return present ? &found->second.connection : nullptr;
 }
 
 Guest::Effects Guest::run(Instant now) {
@@ -79,32 +88,26 @@ Guest::Effects Guest::run(Instant now) {
         control_.life_query.exchange(ControlBlock::Query::kNone) == ControlBlock::Query::kWoken;
   }
 
-  uint64_t moved_to = control_.moved_to;
-  if (const Instant until = control_.moved_until; until != Instant{} && now >= until) moved_to = 0;
-  if (moved_to != 0) {
-    const Endpoint there = control_.moved_to_ipv6.named_by(moved_to);
-    answer_requests(
-        0, [&](const Client& client) { return redirect(*client.connection.request(), there); });
+  const std::optional<Endpoint> there = moved_to();
+  if (there) {
+    take_requests([&](Client& client) {
+      client.connection.answer(redirect(*client.connection.request(), *there));
+      return true;
+    });
+  } else if (queue_ != nullptr && queue_->mode == ClientQueue::Mode::kLent) {
+    waiting_room_->resume_loan();
+    serve_clients(/*lent=*/true);
   }
   if (control_.gate.may_lapse() && has_come(control_.pause_lapses_at)) control_.gate.lapse();
   // It tries the gate even with nothing to do, so that it is rung whenever its state was replaced.
   if (!effects_.retired && control_.gate.try_enter()) {
-    discard_if_told();
-    if (now < control_.lease_end.load()) execute_batch(/*serve=*/moved_to == 0);
+    if (now < control_.lease_end.load())
+      execute_batch(/*serve=*/!there && now < control_.turn_away_at.load());
     effects_.ring_agent |= control_.gate.leave_and_ring();
   }
 
-  const uint64_t acknowledged = control_.checkpoints_acknowledged;
-  discard_if_told();
-  for (auto& [id, client] : clients_) {
-    const bool had_output = !client.connection.output().empty();
-    client.connection.release(acknowledged);
-    // Others may have waited for its leftovers, and it may now turn out to take no replies.
-    if (client.connection.in_doubt() && !had_output && !client.connection.output().empty())
-      effects_.wake_at = now;
-  }
-
-  if (moved_to == 0) turn_away_if_due();
+  if (waiting_room_) hand_out_replies(there);
+  if (!there) turn_away_if_due();
 
   const Instant exit_at = control_.exit_at;
   effects_.exit = now >= exit_at;
@@ -123,6 +126,7 @@ void Guest::agent_died(Instant now) {
 
 void Guest::note_arrivals() {
   moment_ = std::max(now_, moment_ + 1ns);
+  kept_out_since_ = kNever;
   const bool was_serving = std::exchange(serving_, false);
   for (auto& [id, client] : clients_) {
     Connection& connection = client.connection;
@@ -137,17 +141,25 @@ void Guest::note_arrivals() {
   }
 }
 
-void Guest::discard_if_told() {
-  const uint64_t discards = control_.discards;
-  const uint64_t before = std::exchange(discards_, discards);
-  if (discards == before) return;
-  const uint64_t kept = control_.retracted_after;
-  const std::string instead =
-      redirection(control_.retracted_to_ipv6.named_by(control_.retracted_to));
-  // If it has missed one, it cannot know which of its replies those two are about.
-  const bool retracted = discards == before + 1 && control_.retraction == discards;
-  for (auto& [id, client] : clients_)
-    retracted ? client.connection.retract(kept, instead) : client.connection.abandon();
+bool Guest::may_have_moved() {
+  return control_.may_move_to != 0 && has_come(control_.may_have_moved_at);
+}
+
+std::optional<Endpoint> Guest::moved_to() {
+  const uint64_t word = may_have_moved() ? control_.may_move_to : control_.moved_to;
+  const Instant until = control_.moved_until;
+  if (word == 0 || (until != Instant{} && now_ >= until)) return std::nullopt;
+  return control_.moved_to_ipv6.named_by(word);
+}
+
+void Guest::hand_out_replies(std::optional<Endpoint> moved_to) {
+  if (waiting_room_->hand_out(moved_to)) {
+    // That has made room, here and on the destination.
+    effects_.wake_at = now_;
+    effects_.ring_agent |= queue_->requests.consumed != queue_->requests.written;
+  }
+  if (may_have_moved()) waiting_room_->give_up();
+  waiting_room_->show_wait(kept_out_since_);
 }
 
 void Guest::turn_away_if_due() {
@@ -164,7 +176,10 @@ void Guest::execute_batch(bool serve) {
   prepare();
   if (workload_.pages_to_prepare(control_.cpu) > 0) return;
   if (control_.started) {
-    if (serve) serve_clients();
+    if (queue_ != nullptr) execute_queued();
+    if (serve && waiting_room_)
+      waiting_room_->execute_rest([&](const Request& request) { return try_to_execute(request); });
+    if (serve) serve_clients(/*lent=*/false);
     take_steps();
   }
   control_.steps = control_.cpu.steps;
@@ -225,10 +240,43 @@ bool Guest::throttled() {
   return true;
 }
 
-void Guest::serve_clients() {
-  const uint64_t next_checkpoint = control_.checkpoints_taken + 1;
-  const uint64_t hold_for =
-      control_.checkpoints_acknowledged < next_checkpoint ? next_checkpoint : 0;
+std::optional<Reply> Guest::try_to_execute(const Request& request) {
+  ReplyOrFault result = execute(request, memory_, address_);
+  const Fault* const fault = std::get_if<Fault>(&result);
+  if (fault == nullptr) return std::get<Reply>(std::move(result));
+  post(control_.client_faults, fault->access, {&fault->page, 1});
+  return std::nullopt;
+}
+
+void Guest::execute_queued() {
+  queue_->executing = true;
+  for (int done = 0; queue_->mode == ClientQueue::Mode::kBorrowed; ++done) {
+    if (done == kRequestsPerBatch || control_.gate.closing()) {
+      effects_.wake_at = now_;
+      break;
+    }
+    const std::optional<Ring::Record> next = queue_->requests.front();
+    if (!next || !execute_queued(*next)) break;
+  }
+  queue_->executing = false;
+}
+
+bool Guest::execute_queued(const Ring::Record& record) {
+  if (!queue_->replies.has_room_for(kMostReplyBytes)) return false;
+  std::string_view bytes = record.bytes;
+  const Request request = RequestParser().parse(bytes).value_or(Request{.violation = "no request"});
+  const std::optional<Reply> reply = try_to_execute(request);
+  if (!reply) return false;
+  queue_->replies.push(record.ticket, reply->bytes);
+  queue_->requests.consumed = record.end;
+  // A client that came here too early may have left an older write behind.
+  if (const std::optional<uint32_t> page = page_written_by(request))
+    order_.note_write(*page, moment_);
+  effects_.ring_agent |= !control_.polled;
+  return true;
+}
+
+void Guest::serve_clients(bool lent) {
   order_.begin_batch();
   const size_t unsent = unsent_bytes();
   for (auto& [id, client] : clients_) {
@@ -239,12 +287,8 @@ void Guest::serve_clients() {
   }
   serving_ = true;
   held_back_ = false;
-  if (answer_requests(hold_for, [&](Client& client) { return serve(client); }) == 0) return;
-  if (held_back_) effects_.wake_at = now_;
-  if (hold_for > control_.checkpoint_wanted) {
-    control_.checkpoint_wanted = hold_for;
-    effects_.ring_agent |= !control_.polled;
-  }
+  if (take_requests([&](Client& client) { return serve(client, lent); }) > 0 && held_back_)
+    effects_.wake_at = now_;
 }
 
 // One that is backed up holds up the writes to all pages, and one that has hung up only its own.
@@ -260,42 +304,56 @@ bool Guest::keeps_place(const Client& client, size_t unsent_in_all) {
                                   connection.output().empty() || !has_come(client.reading_until));
 }
 
-std::optional<Reply> Guest::serve(Client& client) {
-  if (control_.gate.closing()) {
+bool Guest::serve(Client& client, bool lent) {
+  if (!lent && control_.gate.closing()) {
     effects_.wake_at = now_;
-    return std::nullopt;
+    return false;
   }
-  const Connection& connection = client.connection;
-  const Request& request = *connection.request();
-  if (connection.was_sent_on() && has_key(request)) return tell_to_reconnect(client);
+  if (lent) client.kept_out_since = std::min(client.kept_out_since, now_);
+  Connection& connection = client.connection;
+  if (connection.was_sent_on() && has_key(*connection.request())) {
+    connection.answer(tell_to_reconnect(client));
+    return true;
+  }
 
-  const std::optional<uint32_t> page = page_written_by(request);
+  const std::optional<uint32_t> page = page_written_by(*connection.request());
   const Instant sent_by = std::min({client.waits_since, moment_, connection.open_until()});
-  const auto stick = [&] {
-    client.stuck_since = std::min(client.stuck_since, now_);
-    if (connection.backed_up()) has_come(client.stuck_since + kPatience);
-    return std::nullopt;
-  };
   switch (page ? order_.judge(connection, *page, sent_by) : WriteOrder::Verdict::kExecute) {
     case WriteOrder::Verdict::kRefuse:
-      return Reply{.bytes = kOvertaken, .stateless = true};
-    case WriteOrder::Verdict::kSendBack:
-      return tell_to_reconnect(client);
-    case WriteOrder::Verdict::kAwaitProof:
-      return stick();
+      connection.answer({kOvertaken});
+      return true;
     case WriteOrder::Verdict::kAwaitOthers:
       held_back_ = true;
-      return std::nullopt;
+      return false;
     case WriteOrder::Verdict::kExecute:
+      if (!(lent ? queue_for(client) : execute_for(client))) break;
+      if (page) order_.note_write(*page, sent_by);
+      return true;
+    case WriteOrder::Verdict::kAwaitProof:
       break;
   }
-  ReplyOrFault result = execute(request, memory_, address_);
-  if (const Fault* const fault = std::get_if<Fault>(&result)) {
-    post(control_.client_faults, fault->access, {&fault->page, 1});
-    return stick();
+  client.stuck_since = std::min(client.stuck_since, now_);
+  if (connection.backed_up()) has_come(client.stuck_since + kPatience);
+  return false;
+}
+
+bool Guest::execute_for(Client& client) {
+  const Request& request = *client.connection.request();
+  if (waiting_room_ && waiting_room_->holds_up(client.name, request)) return false;
+  std::optional<Reply> reply = try_to_execute(request);
+  if (!reply) return false;
+  client.connection.answer(*std::move(reply));
+  return true;
+}
+
+bool Guest::queue_for(Client& client) {
+  if (std::optional<Reply> reply = answer_without_guest(*client.connection.request(), address_)) {
+    client.connection.answer(*std::move(reply));
+    return true;
   }
-  if (page) order_.note_write(*page, sent_by);
-  return std::get<Reply>(std::move(result));
+  if (!waiting_room_->enter(client.name, client.connection, client.kept_out_since)) return false;
+  effects_.ring_agent = true;
+  return true;
 }
 
 // Sends a client to the guest's own address. After any MOVED, a request may have been sent behind
@@ -317,8 +375,8 @@ size_t Guest::unsent_bytes() const {
   return unsent;
 }
 
-template <typename Answer>
-int Guest::answer_requests(uint64_t checkpoint, Answer answer) {
+template <typename Take>
+int Guest::take_requests(Take take) {
   std::vector<Client*> line;
   for (auto& [id, client] : clients_) {
     if (client.connection.request() != nullptr) line.push_back(&client);
@@ -330,19 +388,21 @@ int Guest::answer_requests(uint64_t checkpoint, Answer answer) {
   for (Client* const client : line) {
     Connection& connection = client->connection;
     while (connection.request() != nullptr && answered < kRequestsPerBatch) {
-      std::optional<Reply> reply;
-      if (has_room(connection, unsent)) {
-        reply = connection.refuse_transaction();
-        if (!reply) reply = answer(*client);
-      } else if (connection.backed_up() && has_come(client->deaf_since + kDeadlockAfter)) {
-        reply = Reply{.bytes = kTooLong, .last = true, .stateless = true};
+      const size_t before = connection.unsent_bytes();
+      if (!has_room(connection, unsent)) {
+        client->kept_out_since = kNever;  // It waits for itself.
+        if (!connection.backed_up() || !has_come(client->deaf_since + kDeadlockAfter)) break;
+        connection.answer({.bytes = kTooLong, .last = true});
+      } else if (std::optional<Reply> refusal = connection.refuse_transaction()) {
+        connection.answer(*std::move(refusal));
+      } else if (!take(*client)) {
+        break;
       }
-      if (!reply) break;
-      unsent += reply->bytes.size();
-      connection.answer(*std::move(reply), checkpoint);
-      client->waits_since = client->stuck_since = kNever;
+      unsent += connection.unsent_bytes() - before;
+      client->waits_since = client->stuck_since = client->kept_out_since = kNever;
       ++answered;
     }
+    kept_out_since_ = std::min(kept_out_since_, client->kept_out_since);
   }
   if (answered == kRequestsPerBatch) effects_.wake_at = now_;
   return answered;

@@ -14,6 +14,7 @@
 #include "hypervisor/simulated/guest/connection.h"
 #include "hypervisor/simulated/guest/mmu.h"
 #include "hypervisor/simulated/guest/step_pacer.h"
+#include "hypervisor/simulated/guest/waiting_room.h"
 #include "hypervisor/simulated/guest/workload.h"
 #include "hypervisor/simulated/guest/write_order.h"
 
@@ -55,22 +56,26 @@ class Guest {
  private:
   struct Client {
     // The request that has waited longest goes first.
-    std::pair<Instant, uint64_t> turn() const { return {waits_since, serial}; }
+    std::pair<Instant, uint64_t> turn() const { return {waits_since, name.serial}; }
 
     Connection connection;
-    uint64_t serial = 0;
-    Instant waits_since = kNever;  // The moment of the run() that first saw its present request.
-    Instant reading_until{};       // Unless it takes more of its replies.
-    Instant deaf_since{};          // It has had replies to take, and has taken none.
-    Instant open_until{};          // Its connection's, as of the last run().
-    Instant stuck_since = kNever;  // It is backed up, and cannot go on although it is its turn.
+    WaitingRoom::Client name{};
+    Instant waits_since = kNever;     // The moment of the run() that first saw its present request.
+    Instant reading_until{};          // Unless it takes more of its replies.
+    Instant deaf_since{};             // It has had replies to take, and has taken none.
+    Instant open_until{};             // Its connection's, as of the last run().
+    Instant stuck_since = kNever;     // It is backed up, and cannot go on although it is its turn.
+    Instant kept_out_since = kNever;  // Of the queue, while the guest is lent.
     Instant told_to_reconnect_at = kNever;  // For the first time.
   };
 
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);
 
+  Connection* find(WaitingRoom::Client client);
   void note_arrivals();
-  void discard_if_told();
+  bool may_have_moved();
+  std::optional<Endpoint> moved_to();
+  void hand_out_replies(std::optional<Endpoint> moved_to);
   void turn_away_if_due();
   // Whether the instant has come. If not, the guest will wake for it.
   bool has_come(Instant instant);
@@ -79,36 +84,45 @@ class Guest {
   void execute_batch(bool serve);
   void prepare();
   void take_steps();
-  void serve_clients();
-  bool keeps_place(const Client& client, size_t unsent_in_all);
-  std::optional<Reply> serve(Client& client);  // Empty if it must wait.
-  Reply tell_to_reconnect(Client& client);
+  std::optional<Reply> try_to_execute(const Request& request);  // Empty if it faults.
+  void execute_queued();                                        // If it is borrowed.
+  bool execute_queued(const Ring::Record& record);
   bool throttled();
   void post(FaultLine& line, Access access, std::span<const PageNumber> pages);
   void post_pages_to_prepare();
 
-  // Offers one batch of requests to `answer`, which gives no reply if a client's must wait. Replies
-  // are held for `checkpoint`. Returns how many there were.
-  template <typename Answer>
-  int answer_requests(uint64_t checkpoint, Answer answer);
+  // These execute requests inside the gate, or else queue them for a guest that is `lent`.
+  void serve_clients(bool lent);
+  bool keeps_place(const Client& client, size_t unsent_in_all);
+  bool serve(Client& client, bool lent);  // False if it must wait, as for the next two.
+  bool execute_for(Client& client);
+  bool queue_for(Client& client);
+  Reply tell_to_reconnect(Client& client);
+
+  // Offers one batch of requests to `take`, which returns false if a client's must wait. Returns
+  // how many were taken.
+  template <typename Take>
+  int take_requests(Take take);
   size_t unsent_bytes() const;
 
   Endpoint address_;
   ControlBlock& control_;
+  ClientQueue* const queue_;
+  std::optional<WaitingRoom> waiting_room_;  // If it has a queue.
   Mmu memory_;
   Workload workload_;
   StepPacer pacer_;
   std::map<int, Client> clients_;
   uint64_t clients_ever_ = 0;
-  WriteOrder order_{control_};
-  uint64_t discards_ = control_.discards;     // Those that it has carried out.
+  WriteOrder order_;
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
 
   // Of the current run().
   Instant now_;
   Instant moment_{};  // The same, except that no two runs have the same.
   bool serving_ = false;
-  bool held_back_ = false;  // A write waits for another connection.
+  bool held_back_ = false;           // A write waits for another connection.
+  Instant kept_out_since_ = kNever;  // The earliest of any client's.
   Effects effects_;
 };
 

@@ -240,66 +240,19 @@ TEST(Guest, EndsAPauseItselfUnlessItWasPausedAgain) {
   }
 }
 
-TEST(Guest, HoldsEachReplyUntilItsOwnCheckpointIsAcknowledged) {
-  Rig rig(kIdle);
-  rig.start();
-  rig.control.checkpoints_acknowledged = 0;
-  rig.send("PING\r\n");
-  EXPECT_TRUE(rig.run().ring_agent);
-  EXPECT_EQ(rig.control.checkpoint_wanted, 1);
-
-  rig.control.checkpoints_taken = 1;
-  EXPECT_EQ(rig.ask("NONSENSE"), "");
-  EXPECT_EQ(rig.control.checkpoint_wanted, 2);
-
-  rig.control.checkpoints_acknowledged = 1;
-  rig.run();
-  EXPECT_EQ(rig.take_output(), kPong);
-  rig.control.checkpoints_acknowledged = ControlBlock::kUnlimited;
-  rig.run();
-  EXPECT_THAT(rig.take_output(), testing::StartsWith("-ERR"));
-}
-
 TEST(Guest, RedirectsWhatItHasNotExecutedAfterWhatItHas) {
   Rig rig(kIdle);
   rig.start();
-  rig.control.checkpoints_acknowledged = 0;
   rig.send("PING\r\nSET 0 faults\r\n");
   rig.run();
   rig.control.gate.close();
   rig.control.moved_to = kElsewhere;
-  EXPECT_EQ(rig.ask("PING"), "");
-
-  rig.control.checkpoints_acknowledged = ControlBlock::kUnlimited;
-  rig.run();
-  EXPECT_EQ(rig.take_output(), std::string(kPong) + kMoved + kMoved);
+  EXPECT_EQ(rig.ask("PING"), std::string(kPong) + kMoved + kMoved);
   EXPECT_THAT(rig.harvest(), IsEmpty());
 
   rig.control.moved_to = 0;
   EXPECT_TRUE(rig.open_gate());
   EXPECT_EQ(rig.ask("PING"), kPong);
-}
-
-TEST(Guest, TurnsItsClientsAwayOnTimeWithoutTheRepliesThatItHolds) {
-  Rig rig(kIdle);
-  rig.start();
-  rig.control.checkpoints_acknowledged = 0;
-  rig.control.turn_away_at = rig.now + 1s;
-  EXPECT_EQ(rig.ask("PING"), "");
-  rig.control.gate.close();
-  rig.now = rig.run().wake_at;
-  EXPECT_EQ(rig.now, Instant(1s));
-
-  rig.control.turn_away_at = rig.now + 1s;  // Its lease has been renewed.
-  rig.now = rig.run().wake_at;
-  EXPECT_FALSE(rig.guest->connection(0).finished());
-  EXPECT_EQ(rig.run().wake_at, kNever);
-  EXPECT_TRUE(rig.guest->connection(0).finished());
-  EXPECT_EQ(rig.take_output(), "");
-
-  rig.send("PING\r\n", 1);
-  rig.run();
-  EXPECT_TRUE(rig.guest->connection(1).finished());
 }
 
 TEST(Guest, TurnsNobodyAwayWhomItCanRedirect) {
@@ -409,12 +362,15 @@ TEST(Guest, ALeftoverBehindAHeldReplyIsNotOvertakenThoughOthersReadSlowly) {
     for (int i = 0; i < 3000; ++i) rig.send("GET 1\r\n", client);
   }
   rig.run_for(0s);
-  rig.control.checkpoints_acknowledged = rig.control.checkpoints_taken.load();
+  rig.control.gate.close();
+  rig.region.queue()->most_requests = 16;
+  rig.region.queue()->mode = ClientQueue::Mode::kLent;
   rig.send("GET 1\r\nSET 0 old\r\n", 1);
   rig.guest->connection(1).end_input();
   rig.send("SET 0 new\r\n");
   rig.run_for(0s);
-  rig.control.checkpoints_acknowledged = ControlBlock::kUnlimited;
+  rig.region.queue()->mode = ClientQueue::Mode::kHome;
+  rig.open_gate();
   rig.run();
   EXPECT_NE(rig.take_output(1), "");
   rig.run_for(0s);

@@ -1,7 +1,6 @@
 // Requests run once and in order, wherever they have waited.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "hypervisor/simulated/guest/arrival.h"
 #include "hypervisor/simulated/guest/testing/rig.h"
@@ -30,14 +29,14 @@ class Order : public testing::Test, public Rig {
     run_for(0s);
     return take_output(client);
   }
-  void lend() { control.moved_to = Endpoint::parse("127.0.0.9:7000")->pack(); }
-  void recall() { control.moved_to = 0; }
+  void send_on() { control.moved_to = Endpoint::parse("127.0.0.9:7000")->pack(); }
+  void take_back() { control.moved_to = 0; }
 };
 
 TEST_F(Order, NothingRunsBehindARequestThatWasSentOn) {
-  lend();
+  send_on();
   EXPECT_EQ(say(1, "SET 1 a\nSET 1"), kAway);
-  recall();
+  take_back();
   EXPECT_EQ(say(1, " b\nGET 1\nSET 2 c\n"), kHere + kHere + kHere);
   EXPECT_THAT(harvest(), testing::IsEmpty());
   EXPECT_FALSE(guest->connection(1).finished());  // More of the pipeline may be on its way.
@@ -45,9 +44,9 @@ TEST_F(Order, NothingRunsBehindARequestThatWasSentOn) {
 }
 
 TEST_F(Order, AClientThatStaysAfterItWasSentOnIsMadeToConnectAgain) {
-  lend();
+  send_on();
   EXPECT_EQ(say(1, "GET 1\n") + say(2, "GET 1\n"), kAway + kAway);
-  recall();
+  take_back();
   EXPECT_EQ(say(1, "GET 1\n"), kHere);
   EXPECT_TRUE(guest->connection(1).finished());
   EXPECT_EQ(say(2, "GET 1\nGET 2\n"), kHere + kHere);
@@ -57,10 +56,10 @@ TEST_F(Order, AClientThatStaysAfterItWasSentOnIsMadeToConnectAgain) {
 }
 
 TEST_F(Order, ATransactionIsRefusedToItsEndWhereverTheGuestIs) {
-  lend();
+  send_on();
   EXPECT_THAT(ask("MULTI"), StartsWith("-ERR"));
   EXPECT_THAT(ask("SET 1 a"), StartsWith(kRefused));
-  recall();
+  take_back();
   EXPECT_THAT(ask("SET 2 a"), StartsWith(kRefused));
   EXPECT_THAT(ask("EXEC"), StartsWith("-EXECABORT"));
   EXPECT_THAT(harvest(), testing::IsEmpty());
@@ -78,13 +77,26 @@ TEST_F(Order, AClientFromTheBacklogLosesOnlyTheWritesThatWereOvertaken) {
   EXPECT_EQ(say(2, "SET 1 patient\n"), kOk);
 }
 
-TEST_F(Order, AWriteThatWaitedWhileItsPageWasWrittenOnLoanIsSentBack) {
-  guest->connection(1).receive("SET 2 old\nSET 1 old\n", now);
-  control.written_elsewhere_by[1] = now += 1s;
-  now += 1s;
-  EXPECT_EQ(ask("SET 3 new"), kOk);
-  EXPECT_EQ(take_output(1), kOk + kHere);
-  EXPECT_EQ(ask("SET 1 new"), kOk);
+TEST_F(Order, AWriteFromTheBacklogDoesNotLandOnOneThatWasQueuedOnLoan) {
+  const Instant closed_at = now;
+  control.gate.close();
+  region.queue()->most_requests = 16;
+  region.queue()->mode = ClientQueue::Mode::kLent;
+  run_for(1s);
+  EXPECT_EQ(ask("SET 1 new"), "");
+  guest->connection(1, closed_at).hang_up("SET 1 old\n");
+  EXPECT_THAT(say(1, "SET 1 old\n"), StartsWith(kRefused));
+}
+
+TEST_F(Order, NorOnOneThatThisGuestExecutedOnLoan) {
+  const Instant closed_at = now;
+  region.queue()->mode = ClientQueue::Mode::kBorrowed;
+  run_for(1s);
+  region.queue()->requests.push(0, "SET 1 new\n");
+  run_for(1s);
+  region.queue()->mode = ClientQueue::Mode::kClosed;
+  guest->connection(1, closed_at).hang_up("SET 1 old\n");
+  EXPECT_THAT(say(1, "SET 1 old\n"), StartsWith(kRefused));
 }
 
 TEST_F(Order, AWriteWaitsForAFullConnectionUntilThatProvesOpen) {
@@ -137,15 +149,6 @@ TEST_F(Order, APipelineWhoseClientCannotReadUntilItHasSentEndsWithAnError) {
   EXPECT_THAT(harvest(), testing::IsEmpty());
 }
 
-TEST_F(Order, KnownDefectAPipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd) {
-  lend();
-  EXPECT_EQ(say(1, "GET 1\n"), kAway);
-  recall();
-  bool answered = true;
-  for (int i = 0; i < 3; ++i) answered &= say(1, "GET 1\n") == kHere;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
-}
-
 TEST_F(Order, NoWriteWaitsForAFullConnectionThatOnlyReadsSlowly) {
   guest->connection(1).back_up(now, false);
   send("GET 1\n", 1);
@@ -158,7 +161,7 @@ TEST_F(Order, NoWriteWaitsForAFullConnectionThatOnlyReadsSlowly) {
 
 // A cluster client that is told its key's slot learns no other, and loses those with the address.
 TEST_F(Order, EveryClientIsToldSlotZeroHoweverOftenARequestComes) {
-  lend();
+  send_on();
   for (int client = 1; client < 30; ++client)
     EXPECT_EQ(say(client, "CLIENT SETNAME shop\nGET 1\n"), kOk + kAway);
 }

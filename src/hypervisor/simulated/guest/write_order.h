@@ -5,13 +5,12 @@
 #include <cstdint>
 
 #include "base/clock.h"
-#include "hypervisor/process/abi/control_block.h"
 #include "hypervisor/simulated/guest/connection.h"
 
 namespace caravan {
 
-// A client that gives up on a write closes its connection, and may then write again by another, or
-// on another host. The first write must not land on the second, wherever it has waited. So:
+// A client that gives up on a write closes its connection, and may then write again by another.
+// The first write must not land on the second, wherever it has waited. So:
 //
 //   A write is executed only if its connection was still open when the last write to that page had
 //   been sent.
@@ -19,16 +18,10 @@ namespace caravan {
 // That alone is safe, but would refuse clients that have only stopped sending. So a write also
 // waits for those that it would make stale, for as long as they are getting on.
 //
-// Of a write that was made on another host, nothing is known but when it came here. Any write that
-// had been sent by then is for its client to repeat, if that still wants it.
-//
-// Use it inside the gate.
+// While the guest is lent, a write counts as executed when it joins the queue.
 class WriteOrder {
  public:
-  enum class Verdict { kExecute, kAwaitOthers, kAwaitProof, kRefuse, kSendBack };
-
-  explicit WriteOrder(const ControlBlock& control)
-      : written_elsewhere_by_(control.written_elsewhere_by) {}
+  enum class Verdict { kExecute, kAwaitOthers, kAwaitProof, kRefuse };
 
   void begin_batch() { leftovers_.fill(kNever); }
 
@@ -43,8 +36,6 @@ class WriteOrder {
 
   // For a write that had been sent by that instant, which is no later than `open_until`.
   Verdict judge(const Connection& writer, uint32_t page, Instant sent_by) const {
-    if (std::min(sent_by, writer.arrived_by()) < written_elsewhere_by_.at(page))
-      return Verdict::kSendBack;
     if (is_stale(writer, page))
       return writer.may_prove_open() ? Verdict::kAwaitProof : Verdict::kRefuse;
     return leftovers_.at(page) < sent_by ? Verdict::kAwaitOthers : Verdict::kExecute;
@@ -59,7 +50,6 @@ class WriteOrder {
     return connection.open_until() < written_by_.at(page);
   }
 
-  const std::array<Instant, kClientPages>& written_elsewhere_by_;
   std::array<Instant, kClientPages> written_by_{};
   std::array<Instant, kClientPages> leftovers_{};  // The earliest for each page.
 };

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "hypervisor/process/execution.h"
+#include "hypervisor/request_queue.h"
+
+namespace caravan {
+
+// The agent's side of a ClientQueue, which the region must have. The two hosts' rings mirror each
+// other, offset for offset, so what fits in one fits in the other.
+class ProcessQueue final : public RequestQueue {
+ public:
+  ProcessQueue(const GuestRegion& region, const ProcessExecution& execution)
+      : control_(region.control()), queue_(region.queue()), execution_(execution) {}
+
+  // A checkpoint's replies are checked, then written where the guest does not look yet, and then
+  // published. The last is safe to do twice.
+  Status check_replies(const Excerpt& replies) const;
+  void write_replies(const Excerpt& replies);
+  static void publish_replies(ClientQueue& queue);
+  void end();
+
+  Excerpt lend(uint32_t most_requests) override;
+  Excerpt requests(uint64_t offset, size_t most_bytes) const override;
+  std::optional<Instant> waiting_since() const override;
+  Status take_last_replies(const Excerpt& replies) override;
+
+  void borrow(const Excerpt& replies) override;
+  Status take_requests(const Excerpt& requests) override;
+  bool has_replies(uint64_t offset) const override { return queue_->replies.written > offset; }
+  void set_polled(bool polled) override { control_.polled = polled; }
+  Excerpt replies(uint64_t offset) const override;
+  std::optional<Excerpt> last_replies(uint64_t offset) const override;
+
+ private:
+  ControlBlock& control_;
+  ClientQueue* const queue_;
+  const ProcessExecution& execution_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,158 @@
+#include "migration/forwarder.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+using namespace protocol;
+using namespace protocol::source_loan;
+
+// P4's second, less the time for which the source waits after a lease, and as much again to spare.
+constexpr Duration kLongestWaitNearby = 1s - 2 * kLeaseSlack;
+
+// Leases and fetched pages take the same lane.
+constexpr int64_t kMostMessageBytes = 32 * kKiB;
+constexpr int64_t kMostCreditBytes = 256 * kKiB;
+
+// Of one guest, on their way at once. The replies to few make no checkpoint late.
+constexpr uint32_t kMostRequests = 1024;
+constexpr uint32_t kFewRequests = 4;
+
+}  // namespace
+
+// The clients of a paused VM wait however it fares, which is no reason to end its loan.
+void Forwarder::lend(GuestIndex guest, wire::Handover::Guest& handover) {
+  Guest& state = guests_[guest];
+  state = {.in_line = state.in_line};
+  if (!handover.on_loan() || group_[guest]->paused()) return;
+  state.loan = handover.loan();
+  state.lent_at = source_.now();
+  *handover.mutable_replies() =
+      to_wire(group_[guest]->lending()->queue().lend(was_stuck_ ? kFewRequests : kMostRequests));
+  guest_signalled(guest);
+}
+
+void Forwarder::guest_signalled(GuestIndex guest) {
+  if (guests_[guest].loan == 0) return;
+  if (!std::exchange(guests_[guest].in_line, true)) line_.push_back(guest);
+  source_.wake(Duty::kSendControl);
+}
+
+void Forwarder::on_new_link() {
+  for (const GuestIndex guest : group_.indexes()) {
+    guests_[guest].sent = guests_[guest].replies_told = 0;
+    guest_signalled(guest);
+  }
+}
+
+// Nearby, one guest's wait must end before it has used up the others' leases.
+void Forwarder::tick() {
+  const Instant limit = source_.now() - (source_.may_be_nearby() ? kLongestWaitNearby - kLapseGrace
+                                                                 : 2 * kLongestLease);
+  was_stuck_ |= stuck_for(protocol_.state().copy, source_.now()) > kSetbackTime;
+  for (const GuestIndex guest : group_.indexes()) {
+    if (!is_away(guest)) continue;
+    Guest& state = guests_[guest];
+    const uint64_t executed = group_[guest]->lending()->queue().requests(0, 0).offset;
+    if (std::exchange(state.executed, executed) != executed) state.answered_at = source_.now();
+    if (patience_tried_since(guest) < limit) source_.tell(Overdue{guest});
+  }
+  if (!line_.empty()) source_.wake(Duty::kSendControl);
+}
+
+bool Forwarder::pack(Message& message, bool copying) {
+  const uint64_t sent = source_.bytes_sent();
+  credit_bytes_ += static_cast<int64_t>(sent - std::exchange(bytes_credited_, sent));
+  if (!copying || credit_bytes_ > kMostCreditBytes) credit_bytes_ = kMostCreditBytes;
+  if (line_.empty() || credit_bytes_ < 0 || !protocol_.state().facts.peer_present()) return false;
+
+  wire::Excerpts requests;
+  int64_t bytes = 0;
+  for (size_t turns = line_.size(); turns > 0 && bytes < kMostMessageBytes; --turns) {
+    const GuestIndex guest = line_.front();
+    line_.pop_front();
+    guests_[guest].in_line = false;
+    bytes += pack(guest, kMostMessageBytes - bytes, requests);
+  }
+  if (requests.guests().empty()) return false;
+  credit_bytes_ -= 2 * bytes;  // They are among the bytes that will be credited.
+  *message.header.mutable_requests() = std::move(requests);
+  return true;
+}
+
+int64_t Forwarder::pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& requests) {
+  Guest& state = guests_[guest];
+  if (!is<Lent>(protocol_.loan(guest)) || checkpointing(protocol_.loan(guest)) != state.loan)
+    return 0;
+  Excerpt excerpt = group_[guest]->lending()->queue().requests(state.sent, most_bytes);
+  const int64_t bytes = std::ssize(excerpt.bytes);
+  if (std::exchange(state.replies_told, excerpt.consumed) == excerpt.consumed && bytes == 0)
+    return 0;
+  state.sent = excerpt.end();
+  if (bytes == most_bytes) guest_signalled(guest);
+  add_excerpt(requests, guest, state.loan, std::move(excerpt));
+  return bytes;
+}
+
+// Only a guest with leave can have been taken over. Any other may yet run here, on a copy that
+// lacks what these replies acknowledge.
+Status Forwarder::take_last_replies(const wire::Excerpts& replies) {
+  for (const wire::Excerpts::Guest& each : replies.guests()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(each.guest()));
+    if (!is_away(guest) || each.loan() != guests_[guest].loan) continue;
+    const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
+    if (lent != nullptr ? !lent->has_leave : !is<Gone>(protocol_.loan(guest)))
+      return protocol_error("VM {} has no leave to stay", source_.terms().name(guest));
+    const Status taken =
+        group_[guest]->lending()->queue().take_last_replies(from_wire(each.excerpt()));
+    if (!taken.ok()) return protocol_error("{}", message_of(taken));
+    guests_[guest].loan = 0;
+  }
+  return ok();
+}
+
+// They go ahead of the word, unless that was read in etcd, or a request was just being executed.
+bool Forwarder::awaits_last_replies() const {
+  if (!source_.link_up() || source_.now() >= protocol_.state().facts.lease_end + kDoubtWait)
+    return false;
+  return std::ranges::any_of(source_.terms().all_guests(),
+                             [&](GuestIndex guest) { return waiting_since(guest).has_value(); });
+}
+
+bool Forwarder::is_away(GuestIndex guest) const {
+  const auto* const gone = std::get_if<Gone>(&protocol_.loan(guest));
+  return guests_[guest].loan != 0 &&
+         (gone != nullptr ? gone->moved : is<Lent, Recalling>(protocol_.loan(guest)));
+}
+
+std::optional<Instant> Forwarder::waiting_since(GuestIndex guest) const {
+  if (!is_away(guest)) return std::nullopt;
+  const std::optional<Instant> since = group_[guest]->lending()->queue().waiting_since();
+  return since ? std::optional(std::max(*since, guests_[guest].lent_at)) : std::nullopt;
+}
+
+// Clients that ask for more than the link carries would end every loan before its audit is done. So
+// in a migration that has been stuck, it is enough that the guest goes on answering a few at a
+// time.
+Instant Forwarder::patience_tried_since(GuestIndex guest) const {
+  return std::max(waiting_since(guest).value_or(kNever),
+                  was_stuck_ ? guests_[guest].answered_at : Instant{});
+}
+
+// Of the loans that can be ended.
+Duration Forwarder::longest_grant() const {
+  if (!source_.may_be_nearby()) return kLongestLease;
+  Duration longest = kLongestLease;
+  for (const GuestIndex guest : group_.indexes()) {
+    const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
+    if (lent == nullptr || lent->has_leave) continue;
+    if (const Instant since = patience_tried_since(guest); since != kNever)
+      longest = std::min(longest, since + kLongestWaitNearby - source_.now());
+  }
+  return longest;
+}
+
+}  // namespace caravan

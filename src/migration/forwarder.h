@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "migration/participant.h"
+
+namespace caravan {
+
+// The source's side of its lent guests' RequestQueues. It sends their clients' requests to the
+// destination. The replies come with the checkpoints (lender.h), except for the last ones of a
+// guest that stays there.
+//
+// It sees how long each guest's clients have waited, and so keeps P4's limit on that: a loan that
+// is too slow for them ends, and they are served at home.
+class Forwarder {
+ public:
+  Forwarder(Participant& source, const protocol::SourceProtocol& protocol)
+      : source_(source), protocol_(protocol), guests_(group_.size()) {}
+
+  void lend(GuestIndex guest, wire::Handover::Guest& handover);
+  void guest_signalled(GuestIndex guest);
+  void on_new_link();
+  void tick();
+  // While the copy has pages left, requests get no more than half of the link.
+  bool pack(Message& message, bool copying);
+
+  Status take_last_replies(const wire::Excerpts& replies);
+  bool awaits_last_replies() const;  // To close the link now would break requests.
+
+  // Since when the oldest request has waited on this loan, if any does.
+  std::optional<Instant> waiting_since(GuestIndex guest) const;
+  // A guest comes home only when the last lease is over, so none may outlast its clients' patience.
+  Duration longest_grant() const;
+
+ private:
+  struct Guest {
+    uint32_t loan = 0;  // The last for which it has queued requests, until its last replies.
+    Instant lent_at{};
+    uint64_t sent = 0;          // Of its requests.
+    uint64_t replies_told = 0;  // The destination knows that its clients have had these.
+    uint64_t executed = 0;      // Of its requests, at the last tick.
+    Instant answered_at{};      // When that last grew.
+    bool in_line = false;
+  };
+
+  bool is_away(GuestIndex guest) const;
+  Instant patience_tried_since(GuestIndex guest) const;  // Or kNever.
+  // Returns how many bytes of requests that has added.
+  int64_t pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& requests);
+
+  Participant& source_;
+  const protocol::SourceProtocol& protocol_;
+  const Group& group_ = source_.group();
+  PerGuest<Guest> guests_;
+  std::deque<GuestIndex> line_;
+  bool was_stuck_ = false;
+  int64_t credit_bytes_ = 0;
+  uint64_t bytes_credited_ = 0;  // Of all that the source has sent.
+};
+
+}  // namespace caravan

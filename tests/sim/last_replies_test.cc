@@ -1,0 +1,137 @@
+// Requests that are on their way to a lent guest, or whose replies are, as it commits.
+
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+using api::Migration;
+
+class AcrossTheCommit : public Stage {
+ protected:
+  // The leave is held up on the wire.
+  void SetUp() override {
+    start(vms, Options::POSTCOPY);
+    AWAIT(count(Kind::kReady) == 1);
+    source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+    AWAIT(count(Kind::kDigests) == 1);
+    ASSERT_TRUE(writer.write(1, kPatience) && writer.answered_on_loan());
+    release();
+    held = every(Kind::kLeave);
+    AWAIT(count(Kind::kLeave) == 1);
+  }
+  void hold_in_doubt() {
+    cut_etcd(1);
+    release();
+    AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  }
+  void soon(const std::function<void()>& act) {
+    world.scheduler.spawn([=, this] {
+      world.scheduler.sleep(20ms);
+      act();
+    });
+  }
+  // The leave has come, and the commit takes long enough for a request to be executed first.
+  void commit_slowly(const Filter& late) {
+    world.etcd.latency = 10ms;
+    held = late;
+    AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  }
+  static bool replies(const Crossing& crossing) {
+    return crossing.header.has_checkpoints() || crossing.header.has_last_replies();
+  }
+
+  const Names vms = make_guests(1, 0.5);
+  Client writer = client(vms[0]);
+};
+
+TEST_F(AcrossTheCommit, RepliesWhoseCheckpointIsLateComeWithTheWord) {
+  commit_slowly(every(Kind::kCheckpoints));
+  EXPECT_TRUE(writer.pipeline(1, "rwrw", kWithinLease));
+  EXPECT_EQ(writer.redirects(), 0);
+  EXPECT_TRUE(copy(vms[0], destination).is(Standing::kResident));
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_TRUE(writer.read(1, kPatience));
+  EXPECT_EQ(writer.redirects(), 1);
+}
+
+TEST_F(AcrossTheCommit, RequestsThatAreLateAreSentOnAndNeverExecuted) {
+  commit_slowly(every(Kind::kRequests));
+  EXPECT_TRUE(writer.pipeline(1, "rwrw", kWithinLease));
+  EXPECT_EQ(writer.redirects(), 1);
+  EXPECT_TRUE(writer.write(1, kPatience));
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_TRUE(writer.read(1, kPatience));
+}
+
+TEST_F(AcrossTheCommit, APipelineIsExecutedUpToOneRequestAndSentOnFromThere) {
+  commit_slowly(nothing);
+  EXPECT_TRUE(writer.pipeline(1, "rwrwrwrwrwrwrwrwrwrw", 2s, 10ms));
+  EXPECT_EQ(writer.redirects(), 1);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+TEST_F(AcrossTheCommit, ASourceThatReadsTheWordInEtcdWaitsForTheLastReplies) {
+  commit_slowly(replies);
+  soon([&] {
+    EXPECT_TRUE(world.await([&] { return copy(vms[0], source).is(Standing::kGone); }, 1s));
+    world.scheduler.sleep(100ms);
+    release();
+  });
+  EXPECT_TRUE(writer.write(1, 2s));
+  EXPECT_EQ(writer.redirects(), 0);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+TEST_F(AcrossTheCommit, IfThoseAreLostAWriteIsNotSentOn) {
+  commit_slowly(replies);
+  soon([&] { cut_link(1); });
+  const Time asked_at = world.scheduler.now();
+  EXPECT_FALSE(writer.write(1, 5s));
+  EXPECT_EQ(writer.redirects(), 0);
+  EXPECT_LT(world.scheduler.now() - asked_at, 3s);
+  EXPECT_TRUE(read(vms[0], 1));
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  cut_link(0);
+}
+
+TEST_F(AcrossTheCommit, ASourceWithoutAnAgentSendsClientsOnByItself) {
+  commit_slowly(nothing);
+  source.kill_agent();
+  EXPECT_FALSE(writer.write(1, 3s));
+  EXPECT_TRUE(write(vms[0], 1));
+  source.restart();
+  world.scheduler.sleep(5s);
+  EXPECT_TRUE(read(vms[0], 1));
+}
+
+TEST_F(AcrossTheCommit, InDoubtANewLinkRepeatsRequestsAndRepliesButExecutesNoneTwice) {
+  hold_in_doubt();
+  for (const Kind lost : {Kind::kRequests, Kind::kCheckpoints, Kind::kApplied}) {
+    held = every(lost);
+    soon([&] {
+      world.network.circuit_of(move->id)->reset();
+      release();
+    });
+    EXPECT_TRUE(writer.pipeline(1, "rwrwrw", kWithinLease, 5ms));
+    EXPECT_TRUE(writer.answered_on_loan());
+    world.scheduler.sleep(1s);
+  }
+  cut_etcd(0);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+TEST_F(AcrossTheCommit, AGuestThatIsTakenBackAnswersWhatItsDestinationHadExecuted) {
+  commit_slowly(replies);
+  world.scheduler.spawn([&] {
+    EXPECT_TRUE(await_commit());
+    destination.kill_agent();
+  });
+  EXPECT_TRUE(writer.pipeline(1, "rwrw", 5s));
+  EXPECT_EQ(writer.redirects(), 0);
+  EXPECT_EQ(finish(), Migration::ABORTED);
+  destination.restart();
+}
+
+}  // namespace
+}  // namespace caravan::sim

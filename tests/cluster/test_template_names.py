@@ -283,3 +283,17 @@ def test_but_a_template_that_is_replaced_before_a_retry_is_not_lost(cluster):
     give(cluster, "a", 2)
     cluster.cli("fleet", "retry", "a")
     assert cluster.cli("fleet", "resume")["state"] == "done"
+
+
+@pytest.mark.parametrize("moved", [False, True], ids=["plain", "itself-a-link"])
+def test_a_link_under_its_old_name_is_no_twin_of_a_templates_file(cluster, tmp_path, moved):
+    a = cluster.add_host("a")
+    (tmp_path / "image").write_bytes(b"x" * MIB)
+    cluster.cli("template", "create", "web", "--host", "a", "--from", tmp_path / "image")
+    file = file_of(a)
+    power_off(a)
+    if moved:
+        file.symlink_to(file.rename(tmp_path / "elsewhere"))
+    file.with_name("web").symlink_to(file.name)
+    a.start()
+    assert version_on(cluster, "a") == 1 and file.is_file()

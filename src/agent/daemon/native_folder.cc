@@ -121,6 +121,23 @@ Result<std::vector<std::string>> NativeFolder::list() {
   return files;
 }
 
+Result<std::vector<std::string>> NativeFolder::behind(const std::string& file) {
+  constexpr int kMostLinks = 40;  // As in the kernel.
+  std::vector<std::string> names;
+  std::error_code failure;
+  fs::path path = path_ / file;
+  const bool is_link = fs::is_symlink(path, failure);
+  if (failure && failure != std::errc::no_such_file_or_directory)
+    return error(Code::kInternal, "cannot look at {}: {}", path.string(), failure.message());
+  // A link that cannot be followed cannot be read either.
+  for (int links = 0; is_link && links < kMostLinks && !failure; ++links) {
+    path = path.parent_path() / fs::read_symlink(path, failure);
+    if (!failure && path.filename() != file && fs::equivalent(path.parent_path(), path_, failure))
+      names.push_back(path.filename());
+  }
+  return names;
+}
+
 Status NativeFolder::read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) {
   Call call(*this, file);
   call.next_step(bytes.size());

@@ -18,6 +18,7 @@ class NativeFolder final : public Folder {
   explicit NativeFolder(const std::filesystem::path& path);
 
   Result<std::vector<std::string>> list() override;
+  Result<std::vector<std::string>> behind(const std::string& file) override;
   Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) override;
   Status uncache(const std::string& file) override;
   Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;

@@ -25,6 +25,10 @@ class Folder {
 
   // NOT_FOUND if the folder is not there, as on a new disk or one that is not mounted.
   virtual Result<std::vector<std::string>> list() = 0;
+  // The other names in the folder through which a symbolic link leads.
+  virtual Result<std::vector<std::string>> behind(const std::string& /*file*/) {
+    return std::vector<std::string>();
+  }
   // DATA_LOSS if the file ends before `bytes` is full. Other failures say nothing of its bytes.
   virtual Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) = 0;
   // Has the next reads of the file come from the device, and not from the page cache.

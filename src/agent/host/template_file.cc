@@ -97,7 +97,13 @@ Result<TemplateListing> list_template_files(Folder& folder) {
   std::ranges::sort(names);
   TemplateListing listing;
   for (const std::string& name : names) {
-    if (by_name(name, {}) || name.ends_with(kDisputed)) listing[template_of(name)].push_back(name);
+    if (!by_name(name, {}) && !name.ends_with(kDisputed)) continue;
+    // A link to another of the template's files would pass for a twin, which may be removed.
+    ASSIGN_OR_RETURN(const std::vector<std::string> behind, folder.behind(name));
+    const auto is_sibling = [&](const std::string& other) {
+      return by_name(other, {}) && template_of(other) == template_of(name);
+    };
+    if (std::ranges::none_of(behind, is_sibling)) listing[template_of(name)].push_back(name);
   }
   return listing;
 }

@@ -1,6 +1,7 @@
 """A restore brings back the record of a deleted VM, whose name has gone to another since."""
 
 import json
+import signal
 
 import pytest
 from harness import FAILED, GuestClient, fetch, wait_until
@@ -26,8 +27,8 @@ def test_that_record_does_not_keep_its_successor_in_quarantine(cluster, chosen):
     assert GuestClient(cluster.vms()["v"]["address"])("GET", 0).startswith(b"kept")
 
 
-@pytest.mark.parametrize("doomed, spared", ["ab", "ba"])
-def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, web, doomed, spared):
+def run_two_of_one_name(cluster):
+    """Gives their processes by host. The record is of the one on `a`."""
     a, _ = cluster.add_hosts("a", "b")
     pids = {"a": create(cluster, "v", "a")["pid"]}
     snapshot = cluster.snapshot()
@@ -37,6 +38,12 @@ def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, web
     cluster.restore(snapshot)
     a.start()
     cluster.await_recovery()
+    return pids
+
+
+@pytest.mark.parametrize("doomed, spared", ["ab", "ba"])
+def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, web, doomed, spared):
+    pids = run_two_of_one_name(cluster)
 
     def listed(*flags):
         return {vm["host"]: vm["pid"] for vm in cluster.cli("vm", "list", *flags)}
@@ -56,3 +63,15 @@ def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, web
     wait_until(lambda: listed() == {spared: pids[spared]}, "the other to have the name")
     assert "not on" in cluster.cli.error("vm", "delete", "v", "--host", doomed)
     cluster.assert_no_leaks()
+
+
+def test_deleting_the_host_of_the_unrecorded_one_gives_that_vm_up(cluster):
+    run_two_of_one_name(cluster)
+    b = cluster.hosts["b"]
+    b.kill_agent(signal.SIGTERM)
+    losses = cluster.cli("host", "delete", "b", "--force")
+    assert losses["lost_vms"] == ["v"] and not losses.get("discarded_copies")
+    assert [vm["host"] for vm in cluster.cli("vm", "list")] == ["a"]
+    b.start()
+    wait_until(lambda: b.copies() == 0, "its VM to end")
+    cluster.cli("vm", "delete", "v")

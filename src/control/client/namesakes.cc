@@ -4,6 +4,7 @@
 
 #include "control/client/sightings.h"
 #include "registry/access.h"
+#include "registry/inventory.h"
 #include "registry/keys.h"
 
 namespace caravan {
@@ -20,6 +21,10 @@ bool may_exist(const Client& client, const records::Vm& vm) {
 
 }  // namespace
 
+bool is_namesake(const records::Vm& copy, const records::Vm& record) {
+  return copy.uid() != record.uid() && copy.host() != record.host();
+}
+
 std::string Namesake::describe() const {
   return fmt::format(
       "two VMs are named {0}, on {1} and on {2}; delete one with `caravan vm delete {0} --host "
@@ -30,18 +35,21 @@ std::string Namesake::describe() const {
 // A finding does not say whether its copy runs, so its host is asked.
 Result<std::vector<Namesake>> find_namesakes(const Client& client, const Names& names) {
   ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::under(keys::findings())}));
-  std::vector<Namesake> namesakes;
-  NamesByHost asked;
+  std::vector<records::Vm> disputed;
   for (const std::string& name : names_under(found, keys::findings())) {
     if (!names.empty() && std::ranges::count(names, name) == 0) continue;
-    for (const std::string& host : names_under(found, keys::finding(name))) {
-      const auto finding = decode<records::Finding>(found, keys::finding(name, host));
-      if (!finding.ok() || !finding->has_copy()) continue;
-      ASSIGN_OR_RETURN(const std::optional<records::Vm> record, client.registry().record_of(name));
-      if (!record || record->uid() == finding->copy().uid() || record->host() == host) continue;
-      namesakes.push_back({.uid = finding->copy().uid(), .recorded = *record});
+    ASSIGN_OR_RETURN(const std::optional<records::Vm> record, client.registry().record_of(name));
+    if (record) disputed.push_back(*record);
+  }
+  ASSIGN_OR_RETURN(Findings findings, read_findings(client.store(), disputed));
+  std::vector<Namesake> namesakes;
+  NamesByHost asked;
+  for (const records::Vm& record : disputed) {
+    for (const auto& [host, finding] : findings[record.name()]) {
+      if (!finding.has_copy() || !is_namesake(finding.copy(), record)) continue;
+      namesakes.push_back({.uid = finding.copy().uid(), .recorded = record});
       namesakes.back().vm.set_host(host);
-      asked[host].push_back(name);
+      asked[host].push_back(record.name());
     }
   }
   ASSIGN_OR_RETURN(const auto answers, call_each_host(client, asked, &AgentClient::list_vms));

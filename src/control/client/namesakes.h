@@ -20,6 +20,9 @@ struct Namesake {
   std::string describe() const;  // With what to do about it.
 };
 
+// Whether a host's copy is of another VM than the one that has its name on record elsewhere.
+bool is_namesake(const records::Vm& copy, const records::Vm& record);
+
 // Of those names, or of all if there are none. Only a host that answers can show one.
 Result<std::vector<Namesake>> find_namesakes(const Client& client,
                                              const std::vector<std::string>& names = {});

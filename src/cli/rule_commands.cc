@@ -78,23 +78,29 @@ Result<Report> remove(const Client& client, const std::string& name) {
   return Report{Json{{"deleted", name}}, fmt::format("Deleted rule {}.\n", name)};
 }
 
-// If one VM fails, the labels of those before it are still recorded, and put in force.
+// If one VM fails, the labels of those before it are still recorded, and put in force. One that is
+// deleted meanwhile has only lost its labels early.
 Status relabel(const Client& client, const std::vector<records::Vm>& vms,
                const LabelChange& change) {
   std::vector<std::string> done;
   Status outcome;
   for (const records::Vm& vm : vms) {
     outcome = change_labels(client.store(), vm, change);
+    if (absl::IsNotFound(outcome) && vms.size() > 1) {
+      warn(message_of(std::exchange(outcome, ok())));
+      continue;
+    }
     if (!outcome.ok()) break;
     done.push_back(vm.name());
   }
-  if (done.empty()) return outcome;
+  if (done.empty())
+    return outcome.ok() ? error(Code::kNotFound, "all these VMs have been deleted") : outcome;
   std::string what = fmt::format("VMs {}:", absl::StrJoin(done, ","));
   if (!change.set.empty()) what += " " + format_labels(change.set);
   if (!change.removed.empty()) what += " without " + absl::StrJoin(change.removed, ",");
   record(client, {"label", what});
-  outcome.Update(put_in_force(client.store()));
-  if (done.size() == vms.size()) return outcome;
+  const Status in_force = put_in_force(client.store());
+  if (outcome.ok()) return in_force;
   return error(Code::kAborted, "the labels of {} are changed, but then: {}",
                absl::StrJoin(done, ", "), message_of(outcome));
 }

@@ -277,3 +277,16 @@ def test_a_deletion_spares_a_vm_that_has_begun_to_move_since_its_host_agreed(clu
         deletion.thaw()
         assert ending_of(deletion) == FAILED
     assert sorted(cluster.vms()) == ["one", "two"]
+
+
+def test_a_label_for_several_vms_outlives_the_deletion_of_one(cluster, start):
+    for name in ("first", "second"):
+        cluster.cli(*create(name, "a", "role=old"))
+    with Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/labels/first")
+        command = start("vm", "label", "first", "second", "role=new", "--etcd", gate.url)
+        gate.wait_until_closed()
+        cluster.cli("vm", "delete", "second")
+        gate.open()
+        assert ending_of(command) == DONE
+    assert cluster.vms()["first"]["labels"] == {"role": "new"}

@@ -26,8 +26,10 @@ records::Run run_in(const Snapshot& snapshot) {
   return run;
 }
 
+constexpr size_t kSealBytes = 16;
+constexpr int kSecretsKept = 2;
+
 std::string seal_of(const Stamp& stamp, const std::string& secret) {
-  constexpr size_t kSealBytes = 16;
   const std::array<uint64_t, 4> facts = {stamp.generation(), stamp.run(),
                                          static_cast<uint64_t>(stamp.began_unix_ms()),
                                          static_cast<uint64_t>(stamp.revision())};
@@ -44,8 +46,11 @@ Result<bool> proves_loss(Store& store, const Stamp& stamp, const Snapshot& now) 
   const records::Run run = run_in(now);
   const auto has_sealed = [&](const std::string& secret) {
     const std::string seal = seal_of(stamp, secret);
-    return stamp.seal().size() == seal.size() &&
-           CRYPTO_memcmp(stamp.seal().data(), seal.data(), seal.size()) == 0;
+    const size_t end = std::min(stamp.seal().size(), kSecretsKept * kSealBytes);
+    for (size_t at = 0; at + kSealBytes <= end; at += kSealBytes) {
+      if (CRYPTO_memcmp(&stamp.seal()[at], seal.data(), kSealBytes) == 0) return true;
+    }
+    return false;
   };
   if (std::ranges::none_of(run.secrets(), has_sealed)) return false;
   const Generation current = generation_in(now);
@@ -208,7 +213,7 @@ Status open_generation(Store& store, const MemberStart& start) {
     run.set_id(mix(start.random, raw(now.revision)));
     run.add_secrets(start.secret);
     for (const std::string& secret : last.secrets()) {
-      if (secret != start.secret && run.secrets_size() < 2) run.add_secrets(secret);
+      if (secret != start.secret && run.secrets_size() < kSecretsKept) run.add_secrets(secret);
     }
     const KeyRange key = KeyRange::only(keys::run());
     const Transaction change{.conditions = {Condition::not_written_since(key, now.revision)},
@@ -243,7 +248,8 @@ Stamp stamp_of(const Snapshot& snapshot) {
   stamp.set_began_unix_ms(generation.began_unix_ms());
   stamp.set_run(run.id());
   stamp.set_revision(raw(snapshot.revision));
-  if (!run.secrets().empty()) stamp.set_seal(seal_of(stamp, run.secrets(0)));
+  // Members that go back may know only the earlier secret, and empty ones only the later.
+  for (const std::string& secret : run.secrets()) *stamp.mutable_seal() += seal_of(stamp, secret);
   return stamp;
 }
 

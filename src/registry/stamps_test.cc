@@ -23,7 +23,7 @@ class Stamps : public CallsFixture {
     sync_all();
   }
 
-  void restart_member() { must(open_generation(*store_, {data_id_, "secret", mix(++starts_)})); }
+  void restart_member() { must(open_generation(*store_, {data_id_, secret_, mix(++starts_)})); }
   Snapshot save() { return must(store_->read({KeyRange::under("/")})); }
   void roll_back(const Snapshot& saved) {
     store_ = std::make_shared<UnrulyStore>(std::make_shared<MemoryStore>());
@@ -59,9 +59,21 @@ class Stamps : public CallsFixture {
     EXPECT_EQ(must(deliver(request)).code(), 0);
   }
 
+  std::string secret_ = "secret";
   uint64_t data_id_ = 1;
   uint64_t starts_ = 0;
 };
+
+TEST_F(Stamps, ProveALossToMembersThatHaveGoneBackToAnEarlierKey) {
+  const Snapshot saved = save();
+  const std::string earlier = std::exchange(secret_, "later");
+  restart_member();
+  sync_all();
+  secret_ = earlier;
+  roll_back(saved);
+  call(a_);
+  EXPECT_EQ(recovery().generation.cause(), Generation::ROLLED_BACK);
+}
 
 TEST_F(Stamps, NeitherARestartNorAStaleReadBeginsAGeneration) {
   const GenerationId first = recovery().id();

@@ -89,11 +89,16 @@ Result<Issued> file_away(const fs::path& directory, const Identity& authority,
   return filed;
 }
 
+// A file could not be read, and may yet be there and sound.
+bool is_unknown(const Status& failure) {
+  return errno_of(failure) != 0 && errno_of(failure) != ENOENT;
+}
+
 // Ends a change of key, this command's or an interrupted one's, as the certificate has decided it.
 Status settle_key(const IdentityFiles& files) {
   const Status matches = read_identity({files.certificate, files.next_key()}).status();
   if (!matches.ok()) {
-    if (errno_of(matches) != 0 && errno_of(matches) != ENOENT) return matches;
+    if (is_unknown(matches)) return matches;
     remove_if_possible(files.next_key());
     return ok();
   }
@@ -102,15 +107,26 @@ Status settle_key(const IdentityFiles& files) {
   return os_error("cannot move the new key {} into its place", files.next_key().string());
 }
 
+// The members share one key, so with a new one the next renewal would not fit those that have the
+// old. Their old certificate cannot be revoked, so a new key would shut nobody out either.
+Result<OpenSsl<EVP_PKEY>> key_to_keep(const Principal& holder, const IdentityFiles& files) {
+  if (holder.role != Role::kEtcd) return OpenSsl<EVP_PKEY>();
+  Result<Identity> earlier = read_identity(files);
+  if (earlier.ok()) return std::move(earlier->key);
+  if (is_unknown(earlier.status())) return earlier.status();
+  return OpenSsl<EVP_PKEY>();
+}
+
 Result<Issued> issue_under_lock(const fs::path& directory, const Identity& authority,
                                 Profile profile) {
   ASSIGN_OR_RETURN(const Revocations revoked, revocations_in(directory));
   profile.generation = revoked.generation_for(profile.holder);
   profile.key_made_unix_s = std::max(unix_ms() / 1000, revoked.cutoff_for(profile.holder) + 1);
-  const Identity made = make_identity(profile, &authority);
   const IdentityFiles files = files_of(directory, profile.holder);
   RETURN_IF_ERROR(make_folder(files.key.parent_path()));
   RETURN_IF_ERROR(settle_key(files));
+  ASSIGN_OR_RETURN(OpenSsl<EVP_PKEY> kept, key_to_keep(profile.holder, files));
+  const Identity made = make_identity(profile, &authority, std::move(kept));
   RETURN_IF_ERROR(replace_file(files.next_key(), to_pem(*made.key), 0600));
   Result<Issued> issued = file_away(directory, authority, *made.certificate, files.certificate);
   const Status settled = settle_key(files);

@@ -31,9 +31,9 @@ Status init_authority(const std::filesystem::path& directory);
 // How long a new certificate lasts. Empty is what is usual for its role.
 using Life = std::optional<Duration>;
 
-// These make a new key, and replace an earlier pair, which stays valid. A failure leaves
-// that pair in place. `addresses` are the IP
-// addresses and DNS names that appear in etcd's URLs.
+// These replace an earlier pair, which stays valid. A failure leaves that pair in place. The key is
+// new, except that the members keep theirs. `addresses` are the IP addresses and DNS names that
+// appear in etcd's URLs.
 Result<Issued> issue_certificate(const std::filesystem::path& directory, const Principal& holder,
                                  Life life = {});
 Result<Issued> issue_etcd_certificate(const std::filesystem::path& directory,

@@ -179,8 +179,9 @@ Result<Identity> read_identity(const IdentityFiles& files) {
   return first_failure;
 }
 
-Identity make_identity(const Profile& profile, const Identity* issuer) {
-  Identity made{OpenSsl<X509>(X509_new()), OpenSsl<EVP_PKEY>(EVP_EC_gen("P-256"))};
+Identity make_identity(const Profile& profile, const Identity* issuer, OpenSsl<EVP_PKEY> key) {
+  if (!key) key.reset(EVP_EC_gen("P-256"));
+  Identity made{OpenSsl<X509>(X509_new()), std::move(key)};
   CHECK(made.certificate && made.key);
   const Identity& signer = issuer != nullptr ? *issuer : made;
   X509* const certificate = made.certificate.get();

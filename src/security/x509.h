@@ -92,8 +92,9 @@ struct Profile {
   int64_t key_made_unix_s = unix_ms() / 1000;
 };
 
-// A fresh P-256 key and its certificate. With no issuer, it is an authority that signs itself.
-Identity make_identity(const Profile& profile, const Identity* issuer);
+// A certificate for `key`, or for a fresh P-256 one. With no issuer, it is an authority that signs
+// itself.
+Identity make_identity(const Profile& profile, const Identity* issuer, OpenSsl<EVP_PKEY> key = {});
 // Gives a certificate a new serial number, and a life that begins now. Its names stay.
 void sign_for(const Profile& profile, X509& certificate, EVP_PKEY& issuers_key);
 

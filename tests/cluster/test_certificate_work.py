@@ -87,3 +87,14 @@ def test_an_earlier_keys_renewal_from_a_fast_clock_keeps_no_other_out(cluster):
     add_host(cluster, "a")
     renewal = cluster.cli("certs", "renew", "--host", "a", "--valid-for", "400d")
     assert renewal["confirmed_hosts"] == ["a"]
+
+
+def test_a_renewal_fits_the_members_that_were_there_before_an_address_was_added(tmp_path):
+    certs, cli = tmp_path / "certs", Cli()
+    cli("certs", "init", certs)
+    cli("certs", "issue", certs, "--etcd-address", "192.0.2.1")
+    theirs = output_of("openssl", "pkey", "-pubout", "-in", certs / "etcd.key")
+    cli("certs", "issue", certs, "--etcd-address", "192.0.2.1,192.0.2.2")
+    cli("certs", "renew", certs, "--etcd-members")
+    renewed = output_of("openssl", "x509", "-noout", "-pubkey", "-text", "-in", certs / "etcd.crt")
+    assert theirs in renewed and "192.0.2.2" in renewed

@@ -17,6 +17,7 @@
 #include "cli/roll_flags.h"
 #include "cli/table.h"
 #include "control/client/short_ids.h"
+#include "control/fleet/doubling_store.h"
 #include "control/fleet/forecast.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/launch.h"
@@ -52,7 +53,14 @@ struct ListFlags {
 
 std::atomic<bool> leaving = false;
 
-Report report(const Roll& roll) { return {as_json(roll), format_details(roll)}; }
+// If it cannot be told where its VMs are, the rest of the report still holds.
+Report report(const Client& client, Roll roll, Exit exit = Exit::kDone) {
+  if (const Status found = find_together(client, roll); !found.ok()) {
+    tell(fmt::format("caravan: VMs that the roll has put together are not shown: {}\n",
+                     message_of(found)));
+  }
+  return {as_json(roll), format_details(roll), exit};
+}
 
 Report report(const api::RollForecast& plan) {
   return {as_json(plan), format_details(plan), is_futile(plan) ? Exit::kRefused : Exit::kDone};
@@ -84,7 +92,7 @@ Result<Report> run(const Client& client, const Roll& roll, std::optional<std::st
   for (int i = 0; i < std::min(roll.hosts_size(), last.hosts_size()); ++i) {
     if (is_moving(roll.hosts(i)) && last.hosts(i).step() == api::RollHost::FAILED) as_hoped = false;
   }
-  return Report{as_json(last), format_details(last), as_hoped ? Exit::kDone : Exit::kFailed};
+  return report(client, last, as_hoped ? Exit::kDone : Exit::kFailed);
 }
 
 Result<Report> take_over(const Client& client, const Roll& found, RollFlags& flags) {
@@ -111,8 +119,10 @@ Result<Report> plan_takeover(const Client& client, const std::string& id, StartF
   RETURN_IF_ERROR(check_restart_is_stated(roll.options()));
   ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client));
   ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
-  const api::RollForecast plan = forecast_rest(roll, with_live_figures(client, fleet), rules,
-                                               flags.service_time, surveyor(client), unix_ms());
+  ASSIGN_OR_RETURN(const Doublings doublings, read_doublings(client, roll));
+  ASSIGN_OR_RETURN(const api::RollForecast plan,
+                   forecast_rest(roll, with_live_figures(client, fleet), rules, doublings,
+                                 flags.service_time, surveyor(client), unix_ms()));
   Report rest = report(plan);
   (*rest.json)["takes_over"] = id;
   rest.text = fmt::format("This would take over roll {}, which is {}. If that goes on:\n\n{}", id,
@@ -219,17 +229,17 @@ Result<Report> status(const Client& client, const SteerFlags& flags) {
   if (!flags.id.empty()) {
     ASSIGN_OR_RETURN(const std::string id, choose(client.store(), flags));
     ASSIGN_OR_RETURN(const StoredRoll stored, read_roll(client.store(), id));
-    return report(stored.roll);
+    return report(client, stored.roll);
   }
   ASSIGN_OR_RETURN(Rolls rolls, rolls_in_hand(client.store()));
   if (rolls.empty()) return Report{Json{{"state", "none"}}, "There has been no roll.\n"};
   ASSIGN_OR_RETURN(rolls, with_hosts(client.store(), std::move(rolls)));
-  Report all = report(rolls.back());
+  Report all = report(client, rolls.back());
   rolls.pop_back();
   Json& others = (*all.json)["other_open_rolls"] = Json::array();
   for (const Roll& other : rolls) {
     others.push_back(other.id());
-    all.text += "\n" + format_details(other);
+    all.text += "\n" + report(client, other).text;
   }
   return all;
 }
@@ -238,7 +248,7 @@ Result<Report> pause(const Client& client, const SteerFlags& flags) {
   ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "pause", [&](Roll& stored) {
                      return pause_roll(stored, client.operator_name());
                    }));
-  return report(roll);
+  return report(client, roll);
 }
 
 Status prepare_to_run(const Client& client, const SteerFlags& flags, Roll& roll) {
@@ -263,7 +273,7 @@ Result<Report> resume(const Client& client, const SteerFlags& flags) {
                      RETURN_IF_ERROR(resume_roll(stored));
                      return flags.detach ? ok() : prepare_to_run(client, flags, stored);
                    }));
-  if (flags.detach) return report(roll);
+  if (flags.detach) return report(client, roll);
   return run(client, roll, roll.options().exec(), Roll::DONE);
 }
 
@@ -294,7 +304,7 @@ Result<Report> change_hosts(const Client& client, const SteerFlags& flags, const
                      }));
   }
   record(client, {verb + "-roll", "roll " + id, "", flags.hosts});
-  return report(roll);
+  return report(client, roll);
 }
 
 Result<Report> retry(const Client& client, const SteerFlags& flags) {

@@ -26,11 +26,10 @@ std::string format_first(std::vector<Row> rows) {
 
 std::string advice_on(const api::Roll& roll) {
   std::string advice;
-  for (const api::RollHost& host : roll.hosts()) {
-    if (is_over(roll) && host.has_lodgers() && host.step() == api::RollHost::DONE) {
-      advice += fmt::format("For want of a spare, these were put with another host's VMs: {}.\n",
-                            absl::StrJoin(host.lodgers(), " "));
-    }
+  for (const api::Roll::Together& together : roll.together()) {
+    if (!is_over(roll)) break;
+    advice += fmt::format("For want of a spare, these were put with another host's VMs: {}.\n",
+                          absl::StrJoin(together.vms(), " "));
   }
   if (roll.state() >= api::Roll::CANCELLED) return advice;
   if (std::ranges::any_of(roll.hosts(), is_stuck)) {
@@ -199,7 +198,7 @@ std::string format_details(const api::RollForecast& forecast) {
   if (!tight.empty()) rows.push_back({"a tight fit on", absl::StrJoin(tight, " ")});
   if (!forecast.not_refilled().empty()) {
     rows.push_back(
-        {"no host would be left for the VMs of", absl::StrJoin(forecast.not_refilled(), " ")});
+        {"no empty host could take the VMs of", absl::StrJoin(forecast.not_refilled(), " ")});
   }
   if (!forecast.skipped().empty())
     rows.push_back({"a rule keeps a VM on", absl::StrJoin(forecast.skipped(), " ")});
@@ -212,6 +211,8 @@ std::string format_details(const api::RollForecast& forecast) {
                 ? "It can service no host.\n"
                 : fmt::format("It would leave {} unserviced, and exit with code 1.\n",
                               count_of(left, "host"));
+  } else if (!forecast.not_refilled().empty()) {
+    text += "It would leave two hosts' VMs together, and exit with code 1.\n";
   }
   if (!forecast.stranded().empty()) {
     text += fmt::format("`caravan drain {} --dry-run` says what is in its way.\n",

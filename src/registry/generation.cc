@@ -83,6 +83,7 @@ Result<std::vector<KeyRange>> unfinished_rolls(Store& store) {
     if (roll.ParseFromString(entry.value) && roll.state() >= api::Roll::CANCELLED) continue;
     const std::string id = key.substr(heads.size());
     stale.insert(stale.end(), {KeyRange::under("/caravan/roll/hosts/" + id + "/"),
+                               KeyRange::under("/caravan/roll/doublings/" + id + "/"),
                                KeyRange::only("/caravan/roll/members/" + id),
                                KeyRange::only("/caravan/roll/alive/" + id), KeyRange::only(key)});
   }

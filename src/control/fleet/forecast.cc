@@ -10,6 +10,7 @@
 #include "control/client/release.h"
 #include "control/fleet/cordon.h"
 #include "control/fleet/placement.h"
+#include "control/fleet/schedule.h"
 #include "control/fleet/window.h"
 
 namespace caravan {
@@ -27,6 +28,7 @@ struct Site {
   Fleet fleet;
   // A host that has not been surveyed has one guest here, which stands for all its VMs.
   Surveys groups;
+  Doublings doublings;
   bool surveyed = false;
   bool wants_surveys = false;
   int64_t rank = 0;  // Among those that may have a turn to take.
@@ -34,7 +36,7 @@ struct Site {
   uint32_t under_way = 0;
 };
 
-std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet) {
+std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const Doublings& doublings) {
   const Neighbourhoods neighbourhoods(fleet | std::views::values);
   std::map<Neighbourhoods::Key, size_t> numbers;
   std::vector<Site> sites;
@@ -47,11 +49,22 @@ std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet) {
       options.set_max_failures(roll.hosts_size());
     }
     *sites[number->second].roll.add_hosts() = member;
-    sites[number->second].wants_surveys |= member.has_lodgers();
   }
   for (const auto& [name, host] : fleet) {
     const auto number = numbers.find(neighbourhoods.of(host));
     if (number != numbers.end()) sites[number->second].fleet[name] = host;
+  }
+  for (const Doubling& doubling : doublings) {
+    std::set<size_t> involved;
+    for (const auto& [vm, host] : doubling.brought.hosts) {
+      const auto number =
+          fleet.contains(host) ? numbers.find(neighbourhoods.of(fleet.at(host))) : numbers.end();
+      if (number != numbers.end()) involved.insert(number->second);
+    }
+    for (const size_t number : involved) {
+      sites[number].doublings.push_back(doubling);
+      sites[number].wants_surveys = true;
+    }
   }
   return sites;
 }
@@ -59,9 +72,9 @@ std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet) {
 class DryRun {
  public:
   DryRun(const api::Roll& roll, const Fleet& fleet, RuleMap rules, Surveys surveys,
-         Duration service_time)
+         const Doublings& doublings, Duration service_time)
       : roll_(roll),
-        sites_(sites_of(roll, fleet)),
+        sites_(sites_of(roll, fleet, doublings)),
         rules_(std::move(rules)),
         service_ms_(service_time / 1ms) {
     for (Site& site : sites_) {
@@ -125,6 +138,7 @@ class DryRun {
     std::string from;
     std::string to;
     VmNames vms;
+    bool drain = false;
   };
 
   struct Step {
@@ -151,16 +165,14 @@ class DryRun {
     const int64_t unavailable = count_unavailable(site.roll);
     api::RollOptions& limits = *site.roll.mutable_options();
     limits.set_max_parallel(unavailable + 1);
+    Mixes mixes;
+    const auto find_mixes = [&] { return &(mixes = mixes_of(site.doublings)); };
     const auto go_on = [&](const Surveys* surveys) {
-      return advance(site.roll, site.fleet, rules_, date_ms(), surveys).empty();
+      return advance(site.roll, site.fleet, rules_, date_ms(), surveys, find_mixes).empty();
     };
     if (const Surveys none; !go_on(site.surveyed ? &site.groups : &none)) {
       site.wants_surveys = true;
       go_on(nullptr);
-    }
-    for (RollHost& host : *site.roll.mutable_hosts()) {
-      if (host.has_lodgers() && host.lodgers().empty() && host.step() <= RollHost::DRAINING)
-        name_lodgers(host, names_in(site.groups[host.name()]), all_lodgers(site.roll));
     }
     site.pending = count_hosts(site.roll, RollHost::PENDING);
     if (count_unavailable(site.roll) > unavailable) look_over(site);
@@ -206,33 +218,37 @@ class DryRun {
       return ok();
     }
     ++drains_;
-    if (step.site->fleet.contains(member.destination()))
-      add_move(step, {name, member.destination(), names_in(group)}).set_tight(member.tight());
+    if (step.site->fleet.contains(member.destination())) {
+      note_doubling(*step.site, name, member.destination());
+      add_move(step, {name, member.destination(), names_in(group), /*drain=*/true})
+          .set_tight(member.tight());
+    }
     drains_ms_ += step.moves.empty() ? sending_ms(group, {}) : step.ends_ms - now_ms_;
     return step.moves.empty() ? error(Code::kResourceExhausted, "no room") : ok();
   }
 
+  static void note_doubling(Site& site, const std::string& source, const std::string& destination) {
+    if (site.groups[destination].guests().empty()) return;
+    const auto group_on = [&](const std::string& host) {
+      Doubling::Group group{host};
+      for (const std::string& vm : names_in(site.groups[host])) group.hosts[vm] = host;
+      return group;
+    };
+    site.doublings.push_back({group_on(source), group_on(destination)});
+  }
+
   Status refill(Step& step, const RollHost& member) {
     Site& site = *step.site;
-    const RollHost* const origin = find_host(site.roll, member.refill_from());
-    if (origin == nullptr) return ok();
-    const VmNames lodgers(origin->lodgers().begin(), origin->lodgers().end());
-    Surveys parts;
-    for (const auto& [owner, group] : site.groups) {
-      if (api::Census part = part_of(group, lodgers); !part.guests().empty())
-        parts[owner] = std::move(part);
+    const std::string& source = member.refill_source();
+    const VmNames vms = refill_of(site.doublings, member).vms;
+    if (vms.empty() || !site.fleet.contains(source)) return ok();
+    if (site.fleet.at(source).state() == api::Host::UNREACHABLE || is_held(rules_, source, vms))
+      return error(Code::kFailedPrecondition, "they cannot leave");
+    if (!assess(part_of(site.groups[source], vms), site.fleet.at(member.name())).fits()) {
+      site.wants_surveys = true;
+      return error(Code::kResourceExhausted, "no room");
     }
-    api::Host host = site.fleet.at(member.name());
-    for (const auto& [owner, part] : parts) {
-      const bool alone = part.guests_size() == site.groups[owner].guests_size();
-      if (owner == host.name() || (alone && parts.size() == 1)) continue;
-      if (!assess(part, host).fits()) {
-        site.wants_surveys = true;
-        return error(Code::kResourceExhausted, "no room");
-      }
-      add_move(step, {owner, host.name(), names_in(part)}).set_refill(true);
-      arrive(host, part);
-    }
+    add_move(step, {source, member.name(), vms}).set_refill(true);
     return ok();
   }
 
@@ -267,6 +283,13 @@ class DryRun {
       rules_.move(guest.bound, move.from, move.to);
     }
     rules_.move(move.vms, move.from, move.to);
+    for (auto& [brought, found] : site.doublings) {
+      for (Doubling::Group* const group : {&brought, &found}) {
+        for (auto& [vm, host] : group->hosts) {
+          if (host == move.from && (move.drain || move.vms.contains(vm))) host = move.to;
+        }
+      }
+    }
     const std::pair counts(from.vms() - std::min(from.vms(), vms), to.vms() + vms);
     arrive(to, site.groups[move.to], depart(from, site.groups[move.from], move.vms));
     from.set_vms(counts.first);
@@ -313,6 +336,7 @@ class DryRun {
 
   void sum_up() {
     uint32_t done = 0;
+    std::set<std::string> not_refilled;
     for (const Site& site : sites_) {
       for (const RollHost& host : site.roll.hosts()) {
         if (host.step() == RollHost::SKIPPED) {
@@ -321,10 +345,13 @@ class DryRun {
           forecast_.add_stranded(host.name());
         } else {
           ++done;
-          if (host.has_lodgers()) forecast_.add_not_refilled(host.name());
         }
       }
+      for (const Mix& mix : mixes_of(site.doublings)) {
+        if (is_owed_a_refill(roll_, mix)) not_refilled.insert(mix.brought.home);
+      }
     }
+    forecast_.mutable_not_refilled()->Assign(not_refilled.begin(), not_refilled.end());
     for (const auto& [name, guest] : guests_) {
       if (guest.moves > 0) forecast_.set_vms_moved(forecast_.vms_moved() + guest.vms);
       if (guest.moves > 1) forecast_.set_vms_moved_again(forecast_.vms_moved_again() + guest.vms);
@@ -358,23 +385,27 @@ class DryRun {
 
 // A first play by the figures alone shows at which sites they do not suffice.
 api::RollForecast forecast(const api::Roll& roll, Fleet fleet, const RuleMap& rules,
-                           Duration service_time, const Surveyor& survey) {
-  DryRun rough(roll, fleet, rules, {}, service_time);
+                           Duration service_time, const Surveyor& survey,
+                           const Doublings& doublings) {
+  DryRun rough(roll, fleet, rules, {}, doublings, service_time);
   api::RollForecast plan = rough.play();
   const std::vector<std::string> doubtful = rough.hosts_to_survey();
   if (doubtful.empty() || !survey) return plan;
   Surveys surveys = survey(fleet, doubtful);
-  return DryRun(roll, fleet, rules, std::move(surveys), service_time).play();
+  return DryRun(roll, fleet, rules, std::move(surveys), doublings, service_time).play();
 }
 
-api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, const RuleMap& rules,
-                                Duration service_time, const Surveyor& survey, int64_t now_ms) {
+Result<api::RollForecast> forecast_rest(api::Roll roll, Fleet fleet, const RuleMap& rules,
+                                        const Doublings& doublings, Duration service_time,
+                                        const Surveyor& survey, int64_t now_ms) {
+  RETURN_IF_ERROR(Window::parse(roll.options().window()).status());
   if (!roll.runner_alive()) take_over(roll, "");
-  if (!resume_roll(roll).ok()) return {};
+  if (!resume_roll(roll).ok()) return api::RollForecast();
   roll.set_started_unix_ms(now_ms);
   // In the model no host waits for a retry, and those that are being serviced come back.
   for (RollHost& member : *roll.mutable_hosts()) {
     member.clear_retry_unix_ms();
+    member.clear_half_serviced();
     member.clear_absent_since_unix_ms();
     const auto [known, deleted] = fleet.try_emplace(member.name());
     api::Host& host = known->second;
@@ -386,7 +417,7 @@ api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, const RuleMap& rule
       host.set_state(api::Host::READY);
     }
   }
-  return forecast(roll, std::move(fleet), rules, service_time, survey);
+  return forecast(roll, std::move(fleet), rules, service_time, survey, doublings);
 }
 
 double assumed_bits_per_s(const api::MigrationOptions& options) {

@@ -13,10 +13,13 @@ using Surveyor = std::function<Surveys(Fleet&, const std::vector<std::string>&)>
 // Plays a new roll through, with its own state machine, on a model of the fleet. In the model a
 // move takes what the link needs for its frames, and fails only if they do not fit.
 api::RollForecast forecast(const api::Roll& roll, Fleet fleet, const RuleMap& rules,
-                           Duration service_time, const Surveyor& survey = {});
-// The same for what is left of a roll that is stored, once it is taken over and goes on.
-api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, const RuleMap& rules,
-                                Duration service_time, const Surveyor& survey, int64_t now_ms);
+                           Duration service_time, const Surveyor& survey = {},
+                           const Doublings& doublings = {});
+// The same for what is left of a roll that is stored, once it is taken over and goes on. It fails
+// if this machine cannot tell when the roll's window is open.
+Result<api::RollForecast> forecast_rest(api::Roll roll, Fleet fleet, const RuleMap& rules,
+                                        const Doublings& doublings, Duration service_time,
+                                        const Surveyor& survey, int64_t now_ms);
 
 // Whether it has hosts to service, and can service none of them.
 inline bool is_futile(const api::RollForecast& plan) {

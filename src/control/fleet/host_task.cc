@@ -15,6 +15,7 @@
 #include "control/client/release.h"
 #include "control/client/templates.h"
 #include "control/fleet/cordon.h"
+#include "control/fleet/doubling_store.h"
 #include "control/fleet/drain.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/roll.h"
@@ -255,7 +256,10 @@ Status HostTask::check_in_charge() const {
 
 Status HostTask::drain() const {
   RETURN_IF_ERROR(check_in_charge());
-  const DrainOrder order{.source = host.name(), .options = options().migration()};
+  DrainOrder order{.source = host.name(), .options = options().migration()};
+  order.before_start = [&](const api::StartMigrationRequest& request) {
+    return note_doubling(client, roll, host.name(), request.destination());
+  };
   api::Migration status;
   if (host.destination().empty()) {
     ASSIGN_OR_RETURN(const PlacedDrain placed, place_drain(client, order));
@@ -266,9 +270,9 @@ Status HostTask::drain() const {
   return see_through(status);
 }
 
-Status HostTask::refill(const std::vector<std::string>& lodgers) const {
+Status HostTask::refill() const {
   for (uint32_t failures = 0;; ++failures) {
-    Status result = take_in(lodgers);
+    Status result = take_in();
     if (result.ok() || absl::IsCancelled(result) || failures >= options().retries()) return result;
     const Instant retry = Clock::now() + backoff_ms(options(), failures) * 1ms;
     for (Poll poll; Clock::now() < retry; poll.pause()) {
@@ -277,27 +281,10 @@ Status HostTask::refill(const std::vector<std::string>& lodgers) const {
   }
 }
 
-Status HostTask::take_in(const std::vector<std::string>& lodgers) const {
+Status HostTask::take_in() const {
   RETURN_IF_ERROR(count_vms_when_quiet().status());
-  ASSIGN_OR_RETURN(const Owners owners, locate(lodgers));
-  for (const auto& [owner, vms] : owners) {
-    if (owner == host.name()) continue;
-    ASSIGN_OR_RETURN(const std::vector<records::Vm> all, client.registry().vms_on(owner));
-    if (owners.size() > 1 || all.size() > vms.size())
-      RETURN_IF_ERROR(move(vms, owner, host.name()));
-  }
-  return ok();
-}
-
-Result<HostTask::Owners> HostTask::locate(const std::vector<std::string>& vms) const {
-  Owners owners;
-  for (const Result<records::Vm>& vm :
-       map_in_parallel(vms, [&](const std::string& name) { return client.registry().vm(name); })) {
-    if (absl::IsNotFound(vm.status())) continue;
-    RETURN_IF_ERROR(vm.status());
-    owners[vm->host()].push_back(vm->name());
-  }
-  return owners;
+  ASSIGN_OR_RETURN(const VmNames vms, find_refill(client, roll, host));
+  return vms.empty() ? ok() : move({vms.begin(), vms.end()}, host.refill_source(), host.name());
 }
 
 Status HostTask::move(const std::vector<std::string>& vms, const std::string& from,

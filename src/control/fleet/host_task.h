@@ -38,11 +38,8 @@ struct HostTask {
   void outlast_moves() const;
   // OK once its agent answers and its reference counts are right.
   Status await_return() const;
-  // OK once `lodgers` have come to this host, or have another to themselves.
-  Status refill(const std::vector<std::string>& lodgers) const;
-  // By the hosts that own them. Those that have been deleted are left out.
-  using Owners = std::map<std::string, std::vector<std::string>>;
-  Result<Owners> locate(const std::vector<std::string>& vms) const;
+  // OK once the group that it is to take has come, or is no longer mixed on its source.
+  Status refill() const;
 
  private:
   Result<uint32_t> count_vms_when_quiet() const;
@@ -52,7 +49,7 @@ struct HostTask {
   Result<std::string> find_forgotten_hook() const;
   void note_return(const AgentClient& agent) const;
   Status drain() const;
-  Status take_in(const std::vector<std::string>& lodgers) const;
+  Status take_in() const;
   Status move(const std::vector<std::string>& vms, const std::string& from,
               const std::string& to) const;
   Status see_through(api::Migration status) const;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -77,25 +79,16 @@ std::string templates_missing(const RollHost& before, const api::Host& now) {
   return fmt::format("it no longer holds these templates: {}", fmt::join(missing, ", "));
 }
 
-void clear_lodgers(RollHost& host) {
-  host.clear_has_lodgers();
-  host.clear_lodgers();
-  host.clear_refill_failed();
-}
-
 // The host has been serviced whatever came of this.
-void end_refill(Roll& roll, RollHost& host, const Status& result) {
+void end_refill(RollHost& host, const Status& result) {
   host.set_step(RollHost::DONE);
   if (!result.ok()) {
     host.set_reason(fmt::format("{}{} had stay doubled up with others: {}", kFailedRefill,
                                 host.refill_from(), message_of(result)));
+    host.add_failed_refills(host.refill_source());
   } else if (host.reason().starts_with(kFailedRefill)) {
     host.clear_reason();
   }
-  RollHost* const origin = find_host(roll, host.refill_from());
-  if (origin == nullptr) return;
-  origin->set_refill_failed(!result.ok());
-  if (result.ok()) clear_lodgers(*origin);
 }
 
 // Its other VMs stay too, since moving them would not let the hook run.
@@ -107,14 +100,18 @@ void skip_the_held(Roll& roll, const RuleMap& rules, int64_t now_ms) {
   }
 }
 
-bool has_work_to_begin(const Roll& roll) {
-  return std::ranges::any_of(roll.hosts(), [](const RollHost& host) {
-    return host.step() == RollHost::PENDING || awaits_refill(host);
-  });
+// Or may have, while its mixes are not known.
+bool has_work_to_begin(const Roll& roll, const MixFinder& find_mixes) {
+  if (count_hosts(roll, RollHost::PENDING) > 0) return true;
+  const Mixes* const mixes = find_mixes();
+  const std::set<std::string> failed = failed_refills(roll);
+  return mixes == nullptr || std::ranges::any_of(*mixes, [&](const Mix& mix) {
+           return is_owed_a_refill(roll, mix) && !failed.contains(mix.host);
+         });
 }
 
 // Returns whether it is open.
-bool note_window(Roll& roll, int64_t now_ms) {
+bool note_window(Roll& roll, int64_t now_ms, const MixFinder& find_mixes) {
   const Result<Window> window = Window::parse(roll.options().window());
   if (!window.ok()) {
     roll.set_state(Roll::PAUSED);
@@ -122,7 +119,7 @@ bool note_window(Roll& roll, int64_t now_ms) {
     return false;
   }
   const int64_t opens_ms = window->opens_at(now_ms);
-  if (opens_ms > now_ms && has_work_to_begin(roll)) roll.set_opens_unix_ms(opens_ms);
+  if (opens_ms > now_ms && has_work_to_begin(roll, find_mixes)) roll.set_opens_unix_ms(opens_ms);
   return opens_ms == now_ms;
 }
 
@@ -139,14 +136,22 @@ void note_absences(Roll& roll, const Fleet& fleet, int64_t now_ms) {
 
 // Hosts that are down come last, so they have the whole roll's length in which to return. The waits
 // before their retries count from when they went, or every such roll would end by sitting them out.
+// One that awaits a second turn keeps its place from the others for as long as a return may take.
 void give_up_on_the_absent(Roll& roll, int64_t now_ms) {
   const auto holds_the_roll = [](const RollHost& host) {
     return host.step() == RollHost::DRAINING ||
            (host.step() == RollHost::PENDING && host.absent_since_unix_ms() == 0);
   };
-  if (std::ranges::any_of(roll.hosts(), holds_the_roll)) return;
+  const bool held = std::ranges::any_of(roll.hosts(), holds_the_roll);
+  const bool full = count_unavailable(roll) >= most_unavailable(roll.options());
   for (RollHost& host : *roll.mutable_hosts()) {
-    if (host.step() != RollHost::PENDING) continue;
+    if (host.step() != RollHost::PENDING || host.absent_since_unix_ms() == 0) continue;
+    if (held && !(full && awaits_second_turn(host))) continue;
+    if (held &&
+        std::cmp_less(now_ms - host.absent_since_unix_ms(), roll.options().return_timeout_ms())) {
+      host.set_reason("it is unreachable, and counts towards --max-unavailable");
+      continue;
+    }
     int64_t attempt_ms = std::max(host.retry_unix_ms(), host.absent_since_unix_ms());
     for (; host.step() == RollHost::PENDING && attempt_ms <= now_ms;
          attempt_ms = host.retry_unix_ms()) {
@@ -155,46 +160,54 @@ void give_up_on_the_absent(Roll& roll, int64_t now_ms) {
   }
 }
 
+// Why VMs stay together. Empty if none do.
+std::string why_not_refilled(const Roll& roll, const Mixes& mixes) {
+  const std::set<std::string> failed = failed_refills(roll);
+  std::string why;
+  for (const Mix& mix : mixes) {
+    if (!is_owed_a_refill(roll, mix)) continue;
+    if (failed.contains(mix.host)) return "a refill has failed";
+    why = "no empty host is ready for a refill";
+  }
+  return why;
+}
+
 // If the roll `may_begin` hosts and has begun no refill, there is no spare for one.
-void end_if_over(Roll& roll, bool may_begin, int64_t now_ms) {
+void end_if_over(Roll& roll, bool may_begin, int64_t now_ms, const MixFinder& find_mixes) {
   if (std::ranges::any_of(roll.hosts(), is_under_way)) return;
   const uint32_t failed = count_hosts(roll, RollHost::FAILED);
+  const uint32_t interrupted = count_hosts(roll, RollHost::INTERRUPTED);
+  const bool through = count_hosts(roll, RollHost::PENDING) == 0;
   if (roll.state() == Roll::CANCELLING) {
     roll.set_state(Roll::CANCELLED);
-  } else if (may_begin ? count_hosts(roll, RollHost::PENDING) == 0 : !has_work_to_begin(roll)) {
-    const bool refilled = std::ranges::none_of(roll.hosts(), &RollHost::has_lodgers);
-    roll.set_state(refilled && std::ranges::none_of(roll.hosts(), is_stuck) ? Roll::DONE
-                                                                            : Roll::INCOMPLETE);
-    if (!refilled) {
-      roll.set_reason(std::ranges::any_of(roll.hosts(), &RollHost::refill_failed)
-                          ? "a refill has failed"
-                          : "no empty host is ready for a refill");
-    }
+  } else if (through && find_mixes() == nullptr) {
+    return;
+  } else if (through && (may_begin || !has_work_to_begin(roll, find_mixes))) {
+    const std::string why = why_not_refilled(roll, *find_mixes());
+    const bool done = why.empty() && std::ranges::none_of(roll.hosts(), is_stuck);
+    roll.set_state(done ? Roll::DONE : Roll::INCOMPLETE);
+    if (!why.empty()) roll.set_reason(why);
   } else if (too_many_failed(roll)) {
     roll.set_state(Roll::HALTED);
     roll.set_reason(fmt::format("failed hosts: {}, and --max-failures is {}", failed,
                                 roll.options().max_failures()));
-  } else if (may_begin && count_unavailable(roll) >= most_unavailable(roll.options())) {
+  } else if (may_begin && interrupted >= most_unavailable(roll.options())) {
     roll.set_state(Roll::HALTED);
-    roll.set_reason(fmt::format("interrupted hosts: {}, and --max-unavailable is {}",
-                                count_unavailable(roll), most_unavailable(roll.options())));
+    roll.set_reason(fmt::format("interrupted hosts: {}, and --max-unavailable is {}", interrupted,
+                                most_unavailable(roll.options())));
   } else {
     return;
   }
   roll.set_ended_unix_ms(now_ms);
 }
 
-void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
+void begin(Roll& roll, const Turn& turn, int64_t now_ms) {
   RollHost& host = *find_host(roll, turn.host);
   if (turn.kind == Turn::Kind::kRefill) {
     host.set_step(RollHost::REFILLING);
-    host.set_refill_from(turn.lodgers_of);
+    host.set_refill_from(turn.home);
+    host.set_refill_source(turn.source);
     return;
-  }
-  if (!turn.lodgers_of.empty()) {
-    find_host(roll, turn.lodgers_of)->set_has_lodgers(true);
-  } else if (std::cmp_equal(fleet.at(host.name()).vms(), host.lodgers_size())) {
-    clear_lodgers(host);  // The drain that was to double them up has failed.
   }
   if (host.started_unix_ms() == 0) host.set_started_unix_ms(now_ms);
   host.clear_hook_ended_unix_ms();
@@ -219,9 +232,27 @@ uint32_t count_hosts(const Roll& roll, RollHost::Step step) {
   return std::ranges::count(roll.hosts(), step, &RollHost::step);
 }
 
-int64_t count_unavailable(const Roll& roll) {
+int64_t count_in_hand(const Roll& roll) {
   return std::ranges::count_if(roll.hosts(), is_under_way) +
          count_hosts(roll, RollHost::INTERRUPTED);
+}
+
+int64_t count_unavailable(const Roll& roll) {
+  return count_in_hand(roll) + std::ranges::count_if(roll.hosts(), awaits_second_turn);
+}
+
+bool is_owed_a_refill(const Roll& roll, const Mix& mix) {
+  return std::ranges::none_of(std::array{&mix.brought, &mix.found}, [&](const Mix::Part* part) {
+    const RollHost* const home = find_host(roll, part->home);
+    return home != nullptr && home->deleted();
+  });
+}
+
+std::set<std::string> failed_refills(const Roll& roll) {
+  std::set<std::string> hosts;
+  for (const RollHost& host : roll.hosts())
+    hosts.insert(host.failed_refills().begin(), host.failed_refills().end());
+  return hosts;
 }
 
 int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier) {
@@ -229,10 +260,13 @@ int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier) {
   return static_cast<int64_t>(options.backoff_ms()) << std::min(earlier, kMostDoublings);
 }
 
+const RollHost* find_host(const Roll& roll, const std::string& name) {
+  const auto found = std::ranges::lower_bound(roll.hosts(), name, {}, &RollHost::name);
+  return found == roll.hosts().end() || found->name() != name ? nullptr : &*found;
+}
+
 RollHost* find_host(Roll& roll, const std::string& name) {
-  auto& hosts = *roll.mutable_hosts();
-  const auto found = std::ranges::lower_bound(hosts, name, {}, &RollHost::name);
-  return found == hosts.end() || found->name() != name ? nullptr : &*found;
+  return const_cast<RollHost*>(find_host(std::as_const(roll), name));
 }
 
 Result<Roll> make_roll(const std::string& id, const api::RollOptions& options, const Fleet& fleet,
@@ -274,7 +308,7 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
     end_drain(roll, *member, result, now_ms);
     if (is_under_way(*member)) note_templates(*member, host);
   } else if (member->step() == RollHost::REFILLING) {
-    end_refill(roll, *member, result);
+    end_refill(*member, result);
   } else if (member->step() == RollHost::SERVICING && absl::IsDeadlineExceeded(result)) {
     end_turn(*member, RollHost::INTERRUPTED, message_of(result), now_ms);
   } else if (!result.ok()) {
@@ -303,7 +337,7 @@ void note_earlier_hook(Roll& roll, const std::string& host, const std::string& w
 
 void excuse_deleted(Roll& roll, const std::string& host, int64_t now_ms) {
   RollHost& member = *find_host(roll, host);
-  if (!is_under_way(member)) clear_lodgers(member);  // The site has one host less to refill.
+  member.set_deleted(true);
   if (member.step() != RollHost::PENDING && !is_stuck(member)) return;
   member.set_cordoned(false);
   end_turn(member, RollHost::DONE, "it has been deleted", now_ms);
@@ -312,34 +346,29 @@ void excuse_deleted(Roll& roll, const std::string& host, int64_t now_ms) {
 }
 
 std::vector<std::string> advance(Roll& roll, const Fleet& fleet, const RuleMap& rules,
-                                 int64_t now_ms, const Surveys* surveys) {
+                                 int64_t now_ms, const Surveys* surveys,
+                                 const MixFinder& find_mixes) {
   if (is_over(roll)) return {};
+  // The schedule and the ending must go by one answer.
+  static const Mixes kNone;
+  std::optional<const Mixes*> answer;
+  const MixFinder mixes = [&] {
+    if (!answer) answer = find_mixes ? find_mixes() : &kNone;
+    return *answer;
+  };
   roll.clear_opens_unix_ms();
   const bool may_begin =
-      roll.state() == Roll::RUNNING && !too_many_failed(roll) && note_window(roll, now_ms);
+      roll.state() == Roll::RUNNING && !too_many_failed(roll) && note_window(roll, now_ms, mixes);
   if (may_begin) {
     note_absences(roll, fleet, now_ms);
     skip_the_held(roll, rules, now_ms);
-    const Turns next = next_turns(roll, fleet, rules, now_ms, surveys);
-    for (const Turn& turn : next.turns) begin(roll, turn, fleet, now_ms);
+    const Turns next = next_turns(roll, fleet, rules, now_ms, surveys, mixes);
+    for (const Turn& turn : next.turns) begin(roll, turn, now_ms);
     if (!next.to_survey.empty()) return next.to_survey;
     give_up_on_the_absent(roll, now_ms);
   }
-  end_if_over(roll, may_begin, now_ms);
+  end_if_over(roll, may_begin, now_ms, mixes);
   return {};
-}
-
-VmNames all_lodgers(const Roll& roll) {
-  VmNames names;
-  for (const RollHost& host : roll.hosts())
-    names.insert(host.lodgers().begin(), host.lodgers().end());
-  return names;
-}
-
-void name_lodgers(RollHost& host, const VmNames& vms, const VmNames& taken) {
-  for (const std::string& vm : vms) {
-    if (!taken.contains(vm)) host.add_lodgers(vm);
-  }
 }
 
 void defer_surplus(const Roll& before, Roll& after) {
@@ -347,9 +376,7 @@ void defer_surplus(const Roll& before, Roll& after) {
   for (int i = 0; i < after.hosts_size(); ++i) {
     const RollHost& was = before.hosts(i);
     RollHost& host = *after.mutable_hosts(i);
-    // Lodgers change together with another host's step.
-    if (is_under_way(was) || is_under_way(host) || was.has_lodgers() != host.has_lodgers() ||
-        was.refill_failed() != host.refill_failed() ||
+    if (is_under_way(was) || is_under_way(host) ||
         was.SerializeAsString() == host.SerializeAsString())
       continue;
     if (++changes > kMostIdleChanges) host = was;

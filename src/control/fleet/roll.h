@@ -10,11 +10,14 @@
 // A step is stored before its work starts. Draining and waiting for a host's return are safe to do
 // again, so a new runner simply does. A hook is not, so that is left to the operator.
 
+#include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "control/fleet/doubling.h"
 #include "control/fleet/layout.h"
 #include "control/fleet/rules.h"
 #include "proto/agent.pb.h"
@@ -40,8 +43,9 @@ inline bool is_moving(const api::RollHost& host) {
   return host.step() == api::RollHost::DRAINING || host.step() == api::RollHost::REFILLING;
 }
 inline bool is_stuck(const api::RollHost& host) { return host.step() > api::RollHost::DONE; }
-inline bool awaits_refill(const api::RollHost& host) {
-  return host.has_lodgers() && !host.refill_failed();
+// An operator has given it a new turn, but it has been out of service since the last.
+inline bool awaits_second_turn(const api::RollHost& host) {
+  return host.step() == api::RollHost::PENDING && host.half_serviced();
 }
 inline bool is_under_way(const api::RollHost& host) {
   return host.step() > api::RollHost::PENDING && host.step() < api::RollHost::DONE;
@@ -49,13 +53,21 @@ inline bool is_under_way(const api::RollHost& host) {
 uint32_t count_hosts(const api::Roll& roll, api::RollHost::Step step);
 // Null if it is not in the roll.
 api::RollHost* find_host(api::Roll& roll, const std::string& name);
+const api::RollHost* find_host(const api::Roll& roll, const std::string& name);
 // The wait before a retry, when there have been so many earlier ones.
 int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier);
 // Hosts that are under way, and those whose hook may still be running.
+int64_t count_in_hand(const api::Roll& roll);
+// Those, and the ones that await a second turn.
 int64_t count_unavailable(const api::Roll& roll);
 inline uint32_t most_unavailable(const api::RollOptions& options) {
   return options.max_unavailable() > 0 ? options.max_unavailable() : options.max_parallel();
 }
+
+// The roll is not done while such a mix is left. Another has lost a host that it would need.
+bool is_owed_a_refill(const api::Roll& roll, const Mix& mix);
+// The hosts from which a refill has failed since the roll was last resumed.
+std::set<std::string> failed_refills(const api::Roll& roll);
 
 void end_turn(api::RollHost& host, api::RollHost::Step step, const std::string& reason,
               int64_t now_ms);
@@ -75,14 +87,14 @@ void put_off(api::Roll& roll, const std::string& host);
 void note_earlier_hook(api::Roll& roll, const std::string& host, const std::string& why);
 // A host that has left the fleet needs no service, so it is done, once any task of its has ended.
 void excuse_deleted(api::Roll& roll, const std::string& host, int64_t now_ms);
+// Gives the roll's mixes as they are now, or null if that is not known yet. It is asked only once a
+// site is through. If it is empty, there are none.
+using MixFinder = std::function<const Mixes*()>;
 // Begins as many hosts as are allowed, and ends the roll when nothing is left to do. It gives the
 // hosts for whose surveys a site waits. Without `surveys`, it goes by the hosts' figures alone.
 std::vector<std::string> advance(api::Roll& roll, const Fleet& fleet, const RuleMap& rules,
-                                 int64_t now_ms, const Surveys* surveys = nullptr);
-// A host's lodgers are named before the drain that mixes them with others. They are its `vms`, but
-// for those that are `taken` as another host's lodgers.
-VmNames all_lodgers(const api::Roll& roll);
-void name_lodgers(api::RollHost& host, const VmNames& vms, const VmNames& taken);
+                                 int64_t now_ms, const Surveys* surveys = nullptr,
+                                 const MixFinder& find_mixes = {});
 
 // So that no write grows with the fleet, one changes at most so many hosts that are not under way.
 inline constexpr size_t kMostIdleChanges = 256;

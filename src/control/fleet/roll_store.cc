@@ -32,6 +32,7 @@ Status validate_host(const api::RollHost& host, const std::string& key) {
   if (!key.ends_with("/" + host.name())) return invalid("it is the record of '{}'", host.name());
   RETURN_IF_ERROR(check_name("host", host.name()));
   for (const std::string& vm : host.lodgers()) RETURN_IF_ERROR(check_name("VM", vm));
+  if (!host.refill_source().empty()) RETURN_IF_ERROR(check_name("host", host.refill_source()));
   return host.destination().empty() ? ok() : check_name("host", host.destination());
 }
 
@@ -149,7 +150,9 @@ api::Roll head_of(api::Roll& roll) {
 Status erase_remains(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot marks, store.read({KeyRange::under(erasing_key())}));
   for (Name id : names_under(marks, erasing_key())) {
-    ASSIGN_OR_RETURN(const Snapshot rest, store.read(keys_of_roll(id)));
+    std::vector<KeyRange> ranges = keys_of_roll(id);
+    ranges.push_back(KeyRange::under(doublings_prefix(id)));
+    ASSIGN_OR_RETURN(const Snapshot rest, store.read(ranges));
     std::vector<Write> erasures;
     for (const auto& [key, entry] : rest.entries) erasures.push_back(Write::erase(key));
     erasures.push_back(Write::erase(erasing_key(id)));
@@ -164,6 +167,8 @@ Status erase_remains(Store& store) {
 }
 
 }  // namespace
+
+std::string doublings_prefix(Name id) { return "/caravan/roll/doublings/" + id + "/"; }
 
 Result<Rolls> read_roll_heads(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot snapshot,

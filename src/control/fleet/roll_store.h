@@ -5,6 +5,7 @@
 //   heads/ID        api::Roll without its hosts; every change rewrites it, and is conditional on it
 //   members/ID      the hosts' names, a line each
 //   hosts/ID/HOST   api::RollHost; if it is absent, the host is pending
+//   doublings/ID/   api::Doubling; see doubling_store.h
 //   vouchers/ID/    left by release 0.1.0, and erased with the roll
 //   alive/ID        there while a runner renews its lease
 //   erasing/ID      there from when the head is erased until the rest is
@@ -33,6 +34,8 @@ struct StoredRoll {
 };
 
 using Rolls = std::vector<api::Roll>;
+
+std::string doublings_prefix(const std::string& id);
 
 // A head is a roll without its hosts. All lists have the oldest first.
 Result<Rolls> read_roll_heads(Store& store);

@@ -41,7 +41,18 @@ class RollTest : public testing::Test {
     roll_ = must(make_roll("r1", options_, fleet_, now_ms_));
     tick();
   }
-  void tick(int64_t ms = 1) { advance(roll_, fleet_, rules_, now_ms_ += ms); }
+  void tick(int64_t ms = 1) {
+    advance(roll_, fleet_, rules_, now_ms_ += ms, nullptr,
+            [&] { return known_ ? &mixes_ : nullptr; });
+  }
+
+  // Two hosts without a spare. The VMs of a1 go to a0, and then all go to a1.
+  void start_doubling() {
+    for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 200, "a");
+    start();
+    complete("a1");
+    mixes_ = {{"a1", {"a1", {"vm1"}}, {"a0", {"vm0"}}}};
+  }
 
   const RollHost& member(const std::string& name) const {
     return *std::ranges::find(roll_.hosts(), name, &RollHost::name);
@@ -70,6 +81,7 @@ class RollTest : public testing::Test {
         result = error(Code::kAborted, "no room");
       }
     }
+    if (member(name).step() == RollHost::REFILLING && result.ok()) mixes_.clear();
     end_step(roll_, host, result, now_ms_);
     tick();
   }
@@ -82,6 +94,8 @@ class RollTest : public testing::Test {
   api::RollOptions options_;
   Fleet fleet_;
   RuleMap rules_;
+  Mixes mixes_;
+  bool known_ = true;  // Whether the mixes are.
   Roll roll_;
   int64_t now_ms_ = 1;
 };
@@ -329,7 +343,6 @@ TEST_F(RollTest, OwesNoRefillForADoublingUpThatFailed) {
   for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 100, "a");
   options_.set_retries(1);
   start();
-  find_host(roll_, "a0")->add_lodgers("vm0");  // As the runner does.
   fleet_["a2"] = host_with("a2", 0, "a");
   end("a1", failure_);
   complete("a0");
@@ -348,9 +361,7 @@ TEST_F(RollTest, ASpareIsNotBarredByVmsThatHaveLeftIt) {
 }
 
 TEST_F(RollTest, IsNotOverWhileARefillWaitsForTheOperator) {
-  for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 200, "a");
-  start();
-  complete("a1");
+  start_doubling();
   must(pause_roll(roll_, "ada"));
   complete("a0");
   EXPECT_EQ(roll_.state(), Roll::PAUSED);
@@ -371,9 +382,7 @@ TEST_F(RollTest, IsNotOverWhileARefillWaitsForTheOperator) {
 }
 
 TEST_F(RollTest, IsNotDoneWhileTheHostToRefillIsDown) {
-  for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 200, "a");
-  start();
-  complete("a1");
+  start_doubling();
   while (is_under_way(member("a0")) && member("a0").step() != RollHost::REFILLING) end("a0");
   end("a0", failure_);
   fleet_["a0"].set_state(api::Host::UNREACHABLE);
@@ -387,6 +396,73 @@ TEST_F(RollTest, IsNotDoneWhileTheHostToRefillIsDown) {
   EXPECT_EQ(member("a0").step(), RollHost::REFILLING);
   end("a0");
   EXPECT_EQ(roll_.state(), Roll::DONE);
+}
+
+TEST_F(RollTest, DoesNotEndWhileItDoesNotKnowWhereTheVmsAre) {
+  start_doubling();
+  known_ = false;
+  complete("a0");
+  EXPECT_EQ(roll_.state(), Roll::RUNNING);
+  known_ = true;
+  tick();
+  EXPECT_EQ(member("a0").refill_source(), "a1");
+  EXPECT_EQ(member("a0").refill_from(), "a0");
+}
+
+TEST_F(RollTest, RefillsWithTheGroupThatNoRuleHolds) {
+  start_doubling();
+  rules_.add("a1", {{"vm0", "dongle", api::Rule::STAY}});
+  while (member("a0").step() != RollHost::REFILLING) end("a0");
+  EXPECT_EQ(member("a0").refill_from(), "a1");
+}
+
+TEST_F(RollTest, OwesNoRefillToAHostThatHasBeenDeleted) {
+  start_doubling();
+  fleet_["a0"].set_state(api::Host::UNREACHABLE);
+  excuse_deleted(roll_, "a0", now_ms_);
+  complete("a0");
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+}
+
+TEST_F(RollTest, CountsARetriedHostAsUnavailableUntilItIsDoneOrHasFailed) {
+  add_site("a", 0, 3);
+  options_.set_return_timeout_ms(1000);
+  options_.set_max_failures(1);
+  start();
+  for (const auto& [name, returns] : {std::pair("a0", true), {"a1", false}}) {
+    end(name);
+    take_over(roll_, "another");
+    fleet_[name].set_state(api::Host::UNREACHABLE);
+    must(retry_hosts(roll_, {name}, now_ms_));
+    must(resume_roll(roll_));
+    tick();
+    tick(500);
+    ASSERT_THAT(under_way(), IsEmpty());
+    if (!returns) break;
+    fleet_[name].set_state(api::Host::READY);
+    tick();
+    ASSERT_THAT(under_way(), ElementsAre(name));
+    complete(name);
+  }
+  tick(1000);
+  EXPECT_EQ(member("a1").reason(), "it is unreachable");
+  tick();
+  EXPECT_THAT(under_way(), ElementsAre("a2"));
+}
+
+TEST_F(RollTest, GoesOnWhenOneOfTwoFailedHostsIsRetried) {
+  for (const int hosts : {2, 4}) {  // It is incomplete, or it has halted.
+    add_site("a", 0, hosts);
+    set_limits(2, 2);
+    start();
+    for (const char* name : {"a0", "a1"}) end(name);
+    for (const char* name : {"a0", "a1"}) end(name, failure_);
+    ASSERT_TRUE(is_over(roll_));
+    must(retry_hosts(roll_, {"a0"}, now_ms_));
+    must(resume_roll(roll_));
+    tick();
+    EXPECT_THAT(under_way(), testing::Contains("a0"));
+  }
 }
 
 TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {

@@ -82,6 +82,20 @@ Result<std::vector<records::Vm>> vms_that_may_return(Registry& registry,
   return vms;
 }
 
+Result<std::unique_ptr<LeasedKey>> await_turn(Store& store, const std::string& host,
+                                              const GivenUp& given_up = {}) {
+  constexpr Duration kPatience = 1min;
+  for (const Instant began = Clock::now(); Clock::now() - began < kPatience;
+       std::this_thread::sleep_for(100ms)) {
+    RETURN_IF_ERROR(check_not_given_up(given_up));
+    auto turn = LeasedKey::acquire(store, keys::placing(host), keys::proviso(turn_proviso(host)));
+    if (!turn.ok() || *turn != nullptr) return turn;
+  }
+  return error(Code::kUnavailable, "another command is still placing VMs on {}; try again", host);
+}
+
+}  // namespace
+
 // Each look comes before the one at where its VMs go next, so that none can slip between the two.
 Result<std::vector<records::Vm>> vms_on_or_bound_for(Registry& registry, const std::string& host) {
   std::vector<records::Vm> vms;
@@ -108,20 +122,6 @@ Result<std::vector<records::Vm>> vms_on_or_bound_for(Registry& registry, const s
   add(returned);
   return vms;
 }
-
-Result<std::unique_ptr<LeasedKey>> await_turn(Store& store, const std::string& host,
-                                              const GivenUp& given_up = {}) {
-  constexpr Duration kPatience = 1min;
-  for (const Instant began = Clock::now(); Clock::now() - began < kPatience;
-       std::this_thread::sleep_for(100ms)) {
-    RETURN_IF_ERROR(check_not_given_up(given_up));
-    auto turn = LeasedKey::acquire(store, keys::placing(host), keys::proviso(turn_proviso(host)));
-    if (!turn.ok() || *turn != nullptr) return turn;
-  }
-  return error(Code::kUnavailable, "another command is still placing VMs on {}; try again", host);
-}
-
-}  // namespace
 
 Status add_rule(Store& store, const api::Rule& rule) {
   const std::string key = keys::rule(rule.name());

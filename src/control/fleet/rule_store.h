@@ -30,6 +30,9 @@ Result<std::vector<api::Rule>> read_rules(Store& store);
 // ones has started its migration, or will read them again, or is refused.
 Status put_in_force(Store& store);
 
+// Those that it owns, that are on their way to it, and that it may yet take back.
+Result<std::vector<records::Vm>> vms_on_or_bound_for(Registry& registry, const std::string& host);
+
 // Of the whole fleet, to plan by. This and the next leave lost VMs out, and cost one small read if
 // there are no rules.
 Result<RuleMap> read_rule_map(const Client& client);

@@ -15,6 +15,7 @@
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
 #include "control/fleet/cordon.h"
+#include "control/fleet/doubling_store.h"
 #include "control/fleet/fleet_view.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/host_task.h"
@@ -31,8 +32,7 @@ using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kPollInterval = 250ms;
 
-// An ending and a beginning may each change a second host's lodgers.
-static_assert(4 * kMostTurnsAtOnce + kMostIdleChanges <= kMostHostsAtOnce);
+static_assert(2 * kMostTurnsAtOnce + kMostIdleChanges <= kMostHostsAtOnce);
 
 // Unique, and tells an operator where to look.
 std::string runner_name() {
@@ -125,8 +125,9 @@ class Runner {
     lock.unlock();
 
     api::Roll next = decide(endings, leaving);
+    RETURN_IF_ERROR(mixes_.take_error());
+    RETURN_IF_ERROR(convert_lodgers(client_, next));
     defer_surplus(roll, next);
-    RETURN_IF_ERROR(name_new_lodgers(next));
     // Hosts that this write begins, and not those that are taken over.
     std::set<std::string> fresh;
     for (int i = 0; i < next.hosts_size(); ++i) {
@@ -169,6 +170,7 @@ class Runner {
     stored_ = std::move(found);
     options_.log.count(stored_.roll);
     view_.doubt_rules();  // An operator who retries a host may just have deleted its rule.
+    mixes_.doubt();
     return ok();
   }
 
@@ -191,6 +193,7 @@ class Runner {
     }
     for (const auto& [name, ending] : endings) {
       for (const api::Host& host : ending.seen) view_.note_seen(host);
+      mixes_.doubt();
       RollHost& member = *find_host(next, name);
       // The next turn may come before the rules are read again.
       if (ending.step == RollHost::DRAINING && ending.result.ok() && ending.seen.size() > 1)
@@ -219,32 +222,14 @@ class Runner {
     note_cordons(next);
     if (leaving) return next;
     const auto go_on = [&] {
-      return advance(next, view_.fleet, view_.rules, unix_ms(), &view_.surveys);
+      return advance(next, view_.fleet, view_.rules, unix_ms(), &view_.surveys,
+                     [&] { return mixes_.look(next); });
     };
     if (const std::vector<std::string> doubtful = go_on(); !doubtful.empty()) {
       view_.survey(doubtful);
       go_on();
     }
     return next;
-  }
-
-  Status name_new_lodgers(api::Roll& next) const {
-    std::vector<RollHost*> hosts;
-    for (int i = 0; i < next.hosts_size(); ++i) {
-      if (next.hosts(i).has_lodgers() && !stored_.roll.hosts(i).has_lodgers())
-        hosts.push_back(next.mutable_hosts(i));
-    }
-    if (hosts.empty()) return ok();
-    const VmNames taken = all_lodgers(next);
-    const auto owned = map_in_parallel(
-        hosts, [&](const RollHost* host) { return client_.registry().vms_on(host->name()); });
-    for (size_t i = 0; i < hosts.size(); ++i) {
-      RETURN_IF_ERROR(owned[i].status());
-      VmNames vms;
-      for (const records::Vm& vm : *owned[i]) vms.insert(vm.name());
-      name_lodgers(*hosts[i], vms, taken);
-    }
-    return ok();
   }
 
   // A host that has just returned is the next destination, before the registry shows it as ready.
@@ -288,13 +273,10 @@ class Runner {
       return roll_options_;
     };
     HostTask task{client_, stored_.roll.id(), name_, options, host, directive_};
-    std::vector<std::string> lodgers;
-    if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
-      lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
     std::shared_ptr<Stocking> stocking;
     if (host.step() == RollHost::DRAINING) stocking = stocker_.before_drain(stored_.roll, host);
     tasks_[host.name()] =
-        own_thread([this, task, emptied, fresh, lodgers, stocking = std::move(stocking)]() mutable {
+        own_thread([this, task, emptied, fresh, stocking = std::move(stocking)]() mutable {
           while (stocking && !stocking->over() && directive_ == Directive::kGoOn)
             std::this_thread::sleep_for(10ms);
           stocking.reset();
@@ -302,7 +284,7 @@ class Runner {
           Ending ending = fresh && !is_open_now(task.options().window())
                               ? Ending{.step = task.host.step(), .put_off = true}
                           : task.host.step() == RollHost::SERVICING ? service(task, emptied)
-                                                                    : perform(task, lodgers);
+                                                                    : perform(task);
           const MutexLock lock(mutex_);
           endings_[task.host.name()] = std::move(ending);
           ended_.signal();
@@ -333,12 +315,6 @@ class Runner {
     return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
   }
 
-  // Placement may have chosen it. The host's VMs were named then, since it may have doubled up.
-  std::string drained_to(const RollHost& host) const {
-    if (!host.destination().empty() || host.lodgers().empty()) return host.destination();
-    return client_.registry().vm(host.lodgers(0)).value_or(records::Vm()).host();
-  }
-
   static Ending await_return(const HostTask& task) {
     Ending ending{RollHost::RETURNING};
     HostTask noting = task;
@@ -347,23 +323,20 @@ class Runner {
     return ending;
   }
 
-  Ending perform(const HostTask& task, const std::vector<std::string>& lodgers) const {
+  Ending perform(const HostTask& task) const {
     const RollHost& host = task.host;
     // Kept so that all of the task's calls share a connection.
     const Result<AgentClient> agent = client_.agent(host.name());
     const bool draining = host.step() == RollHost::DRAINING;
     std::vector involved = {host.name()};
-    if (host.step() == RollHost::REFILLING) {
-      for (const auto& [owner, vms] : task.locate(lodgers).value_or(HostTask::Owners()))
-        involved.push_back(owner);
-    }
+    if (host.step() == RollHost::REFILLING) involved.push_back(host.refill_source());
     Ending ending = is_moving(host)
-                        ? Ending{host.step(), draining ? task.empty_host() : task.refill(lodgers)}
+                        ? Ending{host.step(), draining ? task.empty_host() : task.refill()}
                         : await_return(task);
     if (is_moving(host) && !ending.result.ok()) task.outlast_moves();
     if (draining && ending.result.ok() && task.options().expect_restart())
       ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
-    if (draining) involved.push_back(drained_to(host));
+    if (draining) involved.push_back(host.destination());
     for (const std::string& name : involved) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
@@ -383,6 +356,7 @@ class Runner {
   bool in_charge_ = false;
   StoredRoll stored_{options_.roll};
   FleetView view_{client_};
+  MixWatch mixes_{client_};
   Stocker stocker_{client_, view_.fleet, options_.log};
 
   std::atomic<Directive> directive_ = Directive::kGoOn;

@@ -6,7 +6,9 @@
 #include <ranges>
 #include <set>
 
+#include "base/ids.h"
 #include "control/client/hosts.h"
+#include "control/fleet/cordon.h"
 #include "control/fleet/placement.h"
 
 namespace caravan {
@@ -24,18 +26,31 @@ struct Member {
   const std::string& name() const { return host->name(); }
   bool in_roll() const { return !progress->name().empty(); }
   bool is(RollHost::Step step) const { return progress->step() == step; }
+  bool stays_cordoned() const {
+    return host->state() == api::Host::CORDONED && !has_only_a_rolls_cordon(*host);
+  }
   bool has_failed_towards(const Member& other) const {
     return progress->failed_attempts() > 0 && progress->destination() == other.name();
   }
 };
 
+// What all sites go by.
+struct Givens {
+  const api::Roll& roll;
+  const Fleet& fleet;
+  const RuleMap& rules;
+  const Surveys* surveys;  // Null if none can be had.
+  const MixFinder& find_mixes;
+  const std::set<std::string> failed = failed_refills(roll);
+};
+
 class Site {
  public:
-  Site(const RuleMap& rules, const Surveys* surveys) : rules_(&rules), surveys_(surveys) {}
+  explicit Site(const Givens& givens) : givens_(&givens) {}
 
   void add(Member member, bool receiving, int64_t now_ms) {
     const api::Host& host = *member.host;
-    if (awaits_refill(*member.progress)) lodgers_.push_back(member);
+    hosts_.push_back(member);
     if (is_under_way(*member.progress)) return note_under_way(is_moving(*member.progress));
     if (receiving || host.state() == api::Host::UNREACHABLE) return;
     if (takes_vms(host))
@@ -50,11 +65,24 @@ class Site {
   }
 
   // Empty hosts come first. Then the fullest do, since each leaves a spare of its own size, which
-  // the rest fit on.
+  // the rest fit on. One that leaves none comes last, if it will fit on any that is left by then.
   void sort() {
-    std::ranges::stable_sort(due_, {}, [](const Member& due) {
-      return std::pair(due.host->vms() > 0, due.host->vms() > 0 ? ~due.host->frames_used() : 0);
+    uint64_t least_bytes = UINT64_MAX;
+    for (const Member& due : due_) {
+      if (due.host->vms() > 0 && !due.stays_cordoned())
+        least_bytes = std::min(least_bytes, due.host->memory_cap_bytes());
+    }
+    std::ranges::stable_sort(due_, {}, [&](const Member& due) {
+      if (due.host->vms() == 0) return std::pair(0, uint64_t{0});
+      const bool last = due.stays_cordoned() && due.host->frames_used() * kPageBytes <= least_bytes;
+      return std::pair(last ? 2 : 1, ~due.host->frames_used());
     });
+  }
+
+  // From now on, no turn may take another host out of service.
+  void keep_to_second_turns() {
+    std::erase_if(due_, [](const Member& due) { return !awaits_second_turn(*due.progress); });
+    may_refill_ = false;
   }
 
   size_t hosts_due() const { return due_.size(); }
@@ -84,7 +112,8 @@ class Site {
 
   bool waits_for_surveys(const std::vector<Member>& members) {
     for (const Member& member : members) {
-      if (surveys_ != nullptr && member.host->vms() > 0 && !surveys_->contains(member.name()))
+      if (givens_->surveys != nullptr && member.host->vms() > 0 &&
+          !givens_->surveys->contains(member.name()))
         to_survey_.push_back(member.name());
     }
     return !to_survey_.empty();
@@ -92,8 +121,8 @@ class Site {
 
   // It has no guests if there is none.
   const api::Census& survey_of(const Member& member) const {
-    const bool known = surveys_ != nullptr && surveys_->contains(member.name());
-    return known ? surveys_->at(member.name()) : api::Census::default_instance();
+    const bool known = givens_->surveys != nullptr && givens_->surveys->contains(member.name());
+    return known ? givens_->surveys->at(member.name()) : api::Census::default_instance();
   }
 
   api::Census group_of(const Member& member) const {
@@ -109,10 +138,10 @@ class Site {
   };
 
   // Spares of the host's own size may keep a few more templates, and that must not hold a roll up.
-  Option option_for(const Member& due, const Member& to, const std::string& lodgers_of = "") const {
+  Option option_for(const Member& due, const Member& to) const {
     constexpr double kAboutAsMuch = 0.75;
     const Headroom there = headroom_with(group_of(due), *to.host);
-    return {{due.name(), to.name(), lodgers_of, Turn::Kind::kDrain, there.is_tight()},
+    return {{due.name(), to.name(), Turn::Kind::kDrain, there.is_tight()},
             there,
             there.is_tight() && there.cover() < kAboutAsMuch * headroom_of(*due.host).cover()};
   }
@@ -128,12 +157,12 @@ class Site {
     if (best && !best->cramps) return best->turn;
     if (!spares_.empty() && waits_for_surveys(due_)) return std::nullopt;
     if (!idle_) return std::nullopt;
-    if (through_) return refill();
+    if (through_) return may_refill_ ? refill() : std::nullopt;
     if (std::optional<Option> doubled = doubling_up()) keep_roomier(best, *std::move(doubled));
     if ((!best || best->turn.tight) && waits_for_surveys(due_)) return std::nullopt;
     if (best) return best->turn;
     if (due_.empty()) return std::nullopt;
-    return Turn{.host = due_.back().name(), .lodgers_of = due_.back().name()};
+    return Turn{emptiest_first().front().name()};
   }
 
   // A spare to which a drain has failed gets one more try, if there is nothing else to wait for.
@@ -151,27 +180,80 @@ class Site {
     return best;
   }
 
-  // Of the two groups, the one that will have moved less is the one to leave again.
+  // A drain that makes no spare is the last resort.
+  std::vector<Member> emptiest_first() const {
+    std::vector<Member> hosts(due_.rbegin(), due_.rend());
+    std::ranges::stable_partition(hosts, std::not_fn(&Member::stays_cordoned));
+    return hosts;
+  }
+
   std::optional<Option> doubling_up() const {
     std::optional<Option> best;
-    for (const Member& due : due_ | std::views::reverse | std::views::take(kLookAhead)) {
+    const std::vector<Member> hosts = emptiest_first();
+    for (const Member& due : hosts | std::views::take(kLookAhead)) {
       const Member* const to = best_for(due, occupied_, /*forgiving=*/false);
       if (to == nullptr) continue;
-      const bool stays = to->is(RollHost::PENDING) && !due.progress->has_lodgers();
-      Option option = option_for(due, *to, stays ? to->name() : due.name());
+      Option option = option_for(due, *to);
       if (!option.turn.tight) return option;
       keep_roomier(best, std::move(option));
     }
     return best;
   }
 
-  std::optional<Turn> refill() const {
+  // One that seems bound to fail is tried last, and so gives the operator its reason.
+  std::optional<Turn> refill() {
     auto own = spares_ | std::views::filter(&Member::in_roll);
-    if (lodgers_.empty() || own.empty()) return std::nullopt;
-    const auto room = [](const Member& spare) { return free_bytes(*spare.host); };
-    return Turn{.host = std::ranges::max_element(own, {}, room)->name(),
-                .lodgers_of = lodgers_.front().name(),
-                .kind = Turn::Kind::kRefill};
+    const Mixes* const mixes =
+        own.empty() || !givens_->find_mixes ? nullptr : givens_->find_mixes();
+    if (mixes == nullptr) return std::nullopt;
+    std::optional<std::pair<RefillRating, Turn>> best;
+    std::set<std::string> seen;  // A host's newest mix is parted first.
+    std::vector<Member> doubtful;
+    for (const Mix& mix : *mixes) {
+      const auto found = std::ranges::lower_bound(hosts_, mix.host, {}, &Member::name);
+      if (found == hosts_.end() || found->name() != mix.host ||
+          givens_->failed.contains(mix.host) || !seen.insert(mix.host).second)
+        continue;
+      const Member& from = *found;
+      for (const Member& spare : own) {
+        const api::Placement::Candidate whole = assess(group_of(from), *spare.host);
+        if ((!whole.fits() || whole.tight()) &&
+            (doubtful.empty() || doubtful.back().host != from.host))
+          doubtful.push_back(from);
+        for (const Mix::Part* const part : {&mix.brought, &mix.found}) {
+          const RefillRating rating = rate_refill(*mixes, from, *part, spare);
+          if (best && !(rating < best->first)) continue;
+          best = {rating,
+                  {.host = spare.name(),
+                   .kind = Turn::Kind::kRefill,
+                   .source = mix.host,
+                   .home = part->home}};
+        }
+      }
+    }
+    if (!best || waits_for_surveys(doubtful)) return std::nullopt;
+    return best->second;
+  }
+
+  // Less is better. The VMs of a host outside the roll stay. Of the others, it is best to move
+  // those that may go, fit with room to grow, need not be parted again, and have moved least, which
+  // are the ones whose home was drained last.
+  using RefillRating = std::tuple<bool, bool, uint64_t, bool, bool, int64_t, uint64_t>;
+  RefillRating rate_refill(const Mixes& mixes, const Member& from, const Mix::Part& part,
+                           const Member& spare) const {
+    const RollHost* const home = find_host(givens_->roll, part.home);
+    const api::Placement::Candidate fit = assess(part_of(survey_of(from), part.vms), *spare.host);
+    const bool mixed = std::ranges::any_of(mixes, [&](const Mix& other) {
+      return other.host == from.name() && std::ranges::includes(part.vms, other.brought.vms) &&
+             std::ranges::includes(part.vms, other.found.vms);
+    });
+    return {home == nullptr && givens_->fleet.contains(part.home),
+            is_held(givens_->rules, from.name(), part.vms),
+            fit.fits() ? 0 : fit.need_bytes() - fit.free_bytes(),
+            fit.tight(),
+            mixed,
+            home == nullptr ? 0 : -home->started_unix_ms(),
+            ~fit.free_bytes()};
   }
 
   // A tight fit is worst. Otherwise a serviced host is better, and then one with fewer VMs, since
@@ -186,7 +268,8 @@ class Site {
       const bool has_failed = due.has_failed_towards(to);
       if (to.host == due.host || (has_failed && !forgiving) ||
           need_bytes(group, *to.host) > free_bytes(*to.host) ||
-          (to.host->vms() > 0 && !rules_->why_barred(rules_->on(due.name()), to.name()).empty())) {
+          (to.host->vms() > 0 &&
+           !givens_->rules.why_barred(givens_->rules.on(due.name()), to.name()).empty())) {
         continue;
       }
       const Headroom left = headroom_with(group, *to.host);
@@ -198,20 +281,20 @@ class Site {
     return best;
   }
 
-  const RuleMap* rules_;
-  const Surveys* surveys_;  // Null if none can be had.
+  const Givens* givens_;
+  std::vector<Member> hosts_;  // All, by name.
   std::vector<std::string> to_survey_;
   std::vector<Member> due_;
   std::vector<Member> spares_;    // Ready, empty and serviced.
   std::vector<Member> occupied_;  // The other ready ones.
-  std::vector<Member> lodgers_;   // Those whose VMs wait for a refill.
+  bool may_refill_ = true;
   uint32_t drains_ = 0;
   bool idle_ = true;     // Nothing is going on that could yield a spare.
   bool through_ = true;  // No host that answers has yet to have its turn.
 };
 
-std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules,
-                           int64_t now_ms, const Surveys* surveys) {
+std::vector<Site> sites_of(const Givens& givens, int64_t now_ms) {
+  const Fleet& fleet = givens.fleet;
   static const RollHost kOutsider = [] {
     RollHost outsider;
     outsider.set_step(RollHost::DONE);
@@ -219,7 +302,7 @@ std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const Rule
   }();
   std::map<std::string_view, const RollHost*> members;
   std::set<std::string> receiving;
-  for (const RollHost& member : roll.hosts()) {
+  for (const RollHost& member : givens.roll.hosts()) {
     members[member.name()] = &member;
     if (member.step() == RollHost::DRAINING) receiving.insert(member.destination());
   }
@@ -228,7 +311,7 @@ std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const Rule
   std::vector<Site> sites;
   for (const auto& [name, host] : fleet) {
     const auto [number, fresh] = numbers.try_emplace(neighbourhoods.of(host), sites.size());
-    if (fresh) sites.emplace_back(rules, surveys);
+    if (fresh) sites.emplace_back(givens);
     const RollHost* const progress = members.try_emplace(name, &kOutsider).first->second;
     sites[number->second].add({&host, progress}, receiving.contains(name), now_ms);
   }
@@ -238,18 +321,27 @@ std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const Rule
 
 }  // namespace
 
+bool is_held(const RuleMap& rules, const std::string& host, const VmNames& vms) {
+  Bindings bound = rules.on(host);
+  std::erase_if(bound, [&](const Binding& binding) { return !vms.contains(binding.vm); });
+  return !why_held(bound).empty();
+}
+
 Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms,
-                 const Surveys* surveys) {
+                 const Surveys* surveys, const MixFinder& find_mixes) {
   const api::RollOptions& limits = roll.options();
   int64_t slots = std::min(limits.max_parallel() - std::ranges::count_if(roll.hosts(), is_moving),
-                           most_unavailable(limits) - count_unavailable(roll));
+                           most_unavailable(limits) - count_in_hand(roll));
   Turns next;
   if (slots <= 0) return next;
   slots = std::min(slots, kMostTurnsAtOnce);
+  // A host that awaits its second turn is out of service already, and needs none of these.
+  int64_t places = most_unavailable(limits) - count_unavailable(roll);
 
   // The site with the most left to do goes first, or it would still be at it when the rest are
   // done.
-  std::vector<Site> sites = sites_of(roll, fleet, rules, now_ms, surveys);
+  const Givens givens{roll, fleet, rules, surveys, find_mixes};
+  std::vector<Site> sites = sites_of(givens, now_ms);
   const auto comes_later = [](const Site* one, const Site* other) {
     return std::pair(one->hosts_due(), other) < std::pair(other->hosts_due(), one);
   };
@@ -259,8 +351,13 @@ Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules
     Site* const site = queue.top();
     queue.pop();
     const bool full = limits.max_per_site() > 0 && site->drains() >= limits.max_per_site();
+    if (places <= 0) site->keep_to_second_turns();
+    const size_t earlier = next.turns.size();
     if (full || !site->take_turn(next)) continue;
     --slots;
+    if (next.turns.size() > earlier &&
+        !awaits_second_turn(*find_host(roll, next.turns.back().host)))
+      --places;
     queue.push(site);
   }
   return next;
@@ -273,8 +370,9 @@ std::vector<Turn> upcoming_drains(api::Roll roll, const Fleet& fleet, const Rule
   limits.set_max_unavailable(count_unavailable(roll) + parallel);
   limits.set_max_parallel(std::ranges::count_if(roll.hosts(), is_moving) + parallel);
   std::vector<Turn> turns = next_turns(roll, fleet, rules, now_ms).turns;
-  std::erase_if(
-      turns, [](const Turn& turn) { return turn.destination.empty() || !turn.lodgers_of.empty(); });
+  std::erase_if(turns, [&](const Turn& turn) {
+    return turn.destination.empty() || fleet.at(turn.destination).vms() > 0;
+  });
   return turns;
 }
 

@@ -7,9 +7,10 @@
 // group ends on a host of its own.
 //
 // A drain that would leave its VMs short of room to grow, and shorter than they are, comes last.
+// So does that of a host which an operator has cordoned, since it leaves no spare.
 //
 // Only a site that cannot go on otherwise doubles two groups up on one host, which makes a spare.
-// When the site is through, one of the two refills the spare that is left over.
+// When the site is through, a group that is still mixed refills the spare that is left over.
 
 #include <string>
 #include <vector>
@@ -25,11 +26,11 @@ struct Turn {
   // Empty if the host has no VMs, or if they seem to fit nowhere and waiting cannot help. Then
   // placement has the last word.
   std::string destination;
-  // The host whose VMs are to leave again in the end, if the drain may double up. For a refill, the
-  // one whose VMs `host` takes.
-  std::string lodgers_of;
   Kind kind = Kind::kDrain;
   bool tight = false;  // The VMs are expected to outgrow the destination.
+  // Of a refill: the mixed host from which `host` takes VMs, and their home.
+  std::string source;
+  std::string home;
 };
 
 struct Turns {
@@ -41,7 +42,10 @@ struct Turns {
 // the fleet, there are at most so many.
 inline constexpr int64_t kMostTurnsAtOnce = 128;
 Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms,
-                 const Surveys* surveys = nullptr);
+                 const Surveys* surveys = nullptr, const MixFinder& find_mixes = {});
+
+// Whether a rule keeps one of these VMs on `host`.
+bool is_held(const RuleMap& rules, const std::string& host, const VmNames& vms);
 
 // The drains that wait only for the roll's limits on the whole fleet, and have their spares. There
 // are at most as many as can begin at once.

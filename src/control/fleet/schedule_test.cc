@@ -133,6 +133,43 @@ TEST_F(Schedule, MakesASpareAndGivesItBack) {
   EXPECT_THAT(moves_of(play(3)), ElementsAre("h1>h2", "h2>h1", "h0>h2", "h1>>h0"));
 }
 
+TEST_F(Schedule, RefillsASmallHostWithTheGroupThatFitsThere) {
+  set_hosts({1, 2, 3});
+  fleet_["h1"].set_frames_used(500);
+  fleet_["h2"].set_memory_cap_bytes(180 * kPageBytes);
+  const api::RollForecast plan = play();
+  EXPECT_THAT(moves_of(plan), ElementsAre("h0>h1", "h1>h0", "h2>h1", "h0>>h2"));
+  EXPECT_THAT(plan.not_refilled(), IsEmpty());
+}
+
+TEST_F(Schedule, SaysSoIfNeitherGroupFitsOnTheHostThatIsLeft) {
+  set_hosts({6, 7, 8});
+  fleet_["h2"].set_frames_used(100);
+  fleet_["h2"].set_memory_cap_bytes(110 * kPageBytes);
+  fleet_["h0"].set_memory_cap_bytes(700 * kPageBytes);
+  fleet_["h1"].set_memory_cap_bytes(700 * kPageBytes);
+  rules_.add("h2", {{"db-2", "databases"}, {"web-2", "webs"}});
+  rules_.add("h0", {{"db-0", "databases"}});
+  rules_.add("h1", {{"web-1", "webs"}});
+  EXPECT_THAT(play().not_refilled(), ElementsAre("h0"));
+}
+
+TEST_F(Schedule, KeepsItsOnlySpareFromAHostThatStaysCordoned) {
+  set_hosts({4, 3, 2, 0});
+  fleet_["h0"].set_state(api::Host::CORDONED);
+  fleet_["h0"].set_cordoned_by("bo");
+  EXPECT_THAT(moves_of(play(2)), ElementsAre("h1>h3", "h2>h1", "h0>h2"));
+}
+
+TEST_F(Schedule, DoesNotForecastAWindowThatThisMachineCannotRead) {
+  set_hosts({0, 0});
+  options_.set_max_parallel(1);
+  options_.set_window("01:00-02:00 Nowhere/Land");
+  const api::Roll roll = must(make_roll("r1", options_, fleet_, 0));
+  EXPECT_THAT(forecast_rest(roll, fleet_, rules_, {}, 0s, {}, 0),
+              FailsWith(Code::kInvalidArgument, "Nowhere/Land"));
+}
+
 TEST_F(Schedule, ServicesNoHostOfASiteWhereNoneFitsOnAnother) {
   for (const char* name : {"h0", "h1", "h2"}) add_surveyed(name, 6);
   EXPECT_THAT(play().stranded(), ElementsAre("h0", "h1", "h2"));

@@ -16,13 +16,14 @@ Status check_not_ended(const Roll& roll) {
                roll.id(), roll.state() == Roll::DONE ? "done" : "cancelled");
 }
 
-// A roll that had stopped has work again, and waits for `fleet resume`.
+// A roll that had stopped has work again, and waits for `fleet resume`. The operator has seen the
+// failures with which it stopped, so those that are left do not halt it again.
 void reopen(Roll& roll) {
+  const uint32_t failed = count_hosts(roll, RollHost::FAILED);
+  roll.set_failures_forgiven(is_over(roll) ? failed : std::min(roll.failures_forgiven(), failed));
   if (is_over(roll)) roll.set_state(Roll::PAUSED);
   roll.clear_reason();
   roll.clear_ended_unix_ms();
-  roll.set_failures_forgiven(
-      std::min(roll.failures_forgiven(), count_hosts(roll, RollHost::FAILED)));
 }
 
 Result<RollHost*> find_stuck(Roll& roll, const std::string& name) {
@@ -46,8 +47,7 @@ Status pause_roll(Roll& roll, const std::string& by) {
 
 Status resume_roll(Roll& roll) {
   RETURN_IF_ERROR(check_not_ended(roll));
-  if (roll.state() == Roll::HALTED) roll.set_failures_forgiven(count_hosts(roll, RollHost::FAILED));
-  for (RollHost& host : *roll.mutable_hosts()) host.clear_refill_failed();
+  for (RollHost& host : *roll.mutable_hosts()) host.clear_failed_refills();
   reopen(roll);
   roll.set_state(Roll::RUNNING);
   return ok();

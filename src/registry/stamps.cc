@@ -54,7 +54,11 @@ Result<bool> proves_loss(Store& store, const Stamp& stamp, const Snapshot& now) 
   };
   if (std::ranges::none_of(run.secrets(), has_sealed)) return false;
   const Generation current = generation_in(now);
-  if (stamp.generation() != current.id()) return stamp.began_unix_ms() > current.began_unix_ms();
+  // The upgrade begins a fleet's first generation, so any other one is later than its data.
+  if (stamp.generation() != current.id()) {
+    return current.cause() == Generation::UPGRADED ||
+           stamp.began_unix_ms() > current.began_unix_ms();
+  }
   if (stamp.run() == run.id()) return stamp.revision() > raw(now.revision);
   const KeyRange end = KeyRange::only(keys::ended_run(std::to_string(stamp.run())));
   return try_write(store,

@@ -75,6 +75,20 @@ TEST_F(Stamps, ProveALossToMembersThatHaveGoneBackToAnEarlierKey) {
   EXPECT_EQ(recovery().generation.cause(), Generation::ROLLED_BACK);
 }
 
+TEST_F(Stamps, ProveALossToMembersWhoseDisksAreFromBeforeTheUpgrade) {
+  Snapshot released = save();
+  std::erase_if(released.entries, [](const auto& each) {
+    return each.first.starts_with(keys::generation()) || each.first == keys::run();
+  });
+  restore(released);
+  ASSERT_EQ(recovery().generation.cause(), Generation::UPGRADED);
+  call(a_);
+  const Generation begun = recovery().generation;
+  EXPECT_EQ(begun.cause(), Generation::ROLLED_BACK);
+  call(b_);
+  EXPECT_EQ(recovery().generation.id(), begun.id());
+}
+
 TEST_F(Stamps, NeitherARestartNorAStaleReadBeginsAGeneration) {
   const GenerationId first = recovery().id();
   restart_member();

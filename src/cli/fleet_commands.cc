@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 #include <iostream>
+#include <ranges>
 
 #include "agent/host/migration_options.h"
 #include "base/random.h"
@@ -16,6 +17,8 @@
 #include "cli/fleet_views.h"
 #include "cli/roll_flags.h"
 #include "cli/table.h"
+#include "control/client/migrations.h"
+#include "control/client/parallel.h"
 #include "control/client/short_ids.h"
 #include "control/fleet/doubling_store.h"
 #include "control/fleet/forecast.h"
@@ -25,6 +28,7 @@
 #include "control/fleet/rule_store.h"
 #include "control/fleet/runner.h"
 #include "control/fleet/site.h"
+#include "control/fleet/verdict.h"
 #include "registry/access.h"
 
 namespace caravan {
@@ -183,6 +187,19 @@ Result<Rolls> rolls_in_hand(Store& store) {
   return heads;
 }
 
+// The open roll that the host is in, or else the latest.
+Result<std::string> roll_of(Store& store, const std::string& host) {
+  ASSIGN_OR_RETURN(Rolls heads, read_roll_heads(store));
+  std::ranges::stable_partition(heads, std::not_fn(is_open));
+  for (const Roll& head : heads | std::views::reverse) {
+    Result<StoredRoll> stored = read_roll(store, head.id());
+    if (absl::IsNotFound(stored.status())) continue;  // It has just been forgotten.
+    RETURN_IF_ERROR(stored.status());
+    if (find_host(stored->roll, host) != nullptr) return head.id();
+  }
+  return error(Code::kNotFound, "{} is in no roll; see `caravan fleet list`", host);
+}
+
 // The roll that was named, or the current one of the hosts that were, or the only one in hand.
 Result<std::string> choose(Store& store, const SteerFlags& flags) {
   if (!flags.id.empty()) {
@@ -191,12 +208,7 @@ Result<std::string> choose(Store& store, const SteerFlags& flags) {
     for (const Roll& head : heads) ids.push_back(head.id());
     return whole_id("roll", flags.id, std::move(ids));
   }
-  if (!flags.hosts.empty()) {
-    ASSIGN_OR_RETURN(Rolls current, read_current_rolls(store));
-    for (auto roll = current.rbegin(); roll != current.rend(); ++roll) {
-      if (find_host(*roll, flags.hosts.front()) != nullptr) return roll->id();
-    }
-  }
+  if (!flags.hosts.empty()) return roll_of(store, flags.hosts.front());
   ASSIGN_OR_RETURN(const Rolls heads, rolls_in_hand(store));
   if (heads.size() == 1) return heads.front().id();
   if (heads.empty())
@@ -277,11 +289,46 @@ Result<Report> resume(const Client& client, const SteerFlags& flags) {
   return run(client, roll, roll.options().exec(), Roll::DONE);
 }
 
+std::string format_end(const api::Migration& end, const Status& safe) {
+  if (!safe.ok()) return fmt::format("Warning: {}.\n", message_of(safe));
+  const std::string text =
+      fmt::format("Migration {} from {} was {}", end.id(), end.source(), enum_name(end.state()));
+  if (end.committed_vms().empty()) return text + ", and moved no VM.\n";
+  return fmt::format("{}, and these VMs are on {}: {}.\n", text, end.destination(),
+                     absl::StrJoin(end.committed_vms(), " "));
+}
+
+// A runner has seen most of them end. But one may have given up on a silent source, and a roll that
+// had stopped has had no runner.
+Status end_migrations(const Client& client, const Roll& roll, Report& report) {
+  std::vector<api::RollHost> hosts;
+  std::ranges::copy_if(roll.hosts(), std::back_inserter(hosts),
+                       [](const api::RollHost& host) { return !host.migration().empty(); });
+  const auto ends =
+      map_in_parallel(hosts, [&](const api::RollHost& host) -> Result<api::Migration> {
+        ASSIGN_OR_RETURN(const api::Migration found,
+                         show_or_forestall(client, host.migration(), host.migration_source()));
+        return cancel_and_await(client, found);
+      });
+  Json& all = (*report.json)["migrations"] = Json::array();
+  for (const Result<api::Migration>& end : ends) {
+    RETURN_IF_ERROR(end.status());
+    all.push_back(as_json(*end));
+    const Status safe = check_ended_safely(*end);
+    if (!safe.ok()) report.exit = std::max(report.exit, exit_for(safe));
+    report.text += format_end(*end, safe);
+  }
+  return ok();
+}
+
 Result<Report> cancel(const Client& client, const SteerFlags& flags) {
   ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "cancel", [&](Roll& stored) {
                      return cancel_roll(stored, client.operator_name());
                    }));
-  return run(client, roll, std::nullopt, Roll::CANCELLED);
+  ASSIGN_OR_RETURN(Report report, run(client, roll, std::nullopt, Roll::CANCELLED));
+  ASSIGN_OR_RETURN(const StoredRoll last, read_roll(client.store(), roll.id()));
+  if (is_over(last.roll)) RETURN_IF_ERROR(end_migrations(client, last.roll, report));
+  return report;
 }
 
 // A batch at a time, so that no write grows with the fleet. A wrong name stops the first.

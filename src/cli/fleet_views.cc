@@ -103,7 +103,7 @@ std::string format_details(const api::Roll& roll) {
     if (!is_under_way(host) && host.reason().empty()) continue;
     hosts.push_back({host.name(), enum_name(host.step()),
                      host.step() == api::RollHost::REFILLING ? "" : host.destination(),
-                     host.reason()});
+                     host.waits_for().empty() ? host.reason() : host.waits_for()});
   }
   // Those in trouble come first, or many drains would push them off the table.
   std::stable_partition(hosts.begin(), hosts.end(),

@@ -2,11 +2,24 @@
 
 #include "cli/migration_views.h"
 #include "cli/progress.h"
-#include "control/client/migrations.h"
 
 namespace caravan {
+namespace {
 
 using api::Migration;
+
+Migration with_progress(const std::function<Migration(const OnStatus&)>& wait) {
+  catch_interrupts();
+  Progress progress = Progress::for_standard_error();
+  Migration last = wait([&](const Migration& status) {
+    tell(progress.update(status, Clock::now()));
+    return !stopped_waiting;
+  });
+  tell(progress.finish());
+  return last;
+}
+
+}  // namespace
 
 std::atomic<bool> stopped_waiting = false;
 
@@ -14,33 +27,29 @@ void catch_interrupts() {
   on_interrupt([](int) { stopped_waiting = true; });
 }
 
-Migration follow(const Client& client, Migration last, std::optional<Instant> deadline,
-                 Duration confirmation_patience) {
-  catch_interrupts();
-  Progress progress = Progress::for_standard_error();
-  Instant unconfirmed_since = Clock::now();
-  const Result<Migration> watched = watch_migration(client, last, [&](const Migration& status) {
-    const Instant now = Clock::now();
-    tell(progress.update(status, now));
-    // Each round of `--commit each` has its own time.
-    if (status.state() != Migration::UNCONFIRMED || last.state() != Migration::UNCONFIRMED ||
-        status.committed_vms_size() != last.committed_vms_size())
-      unconfirmed_since = now;
-    last = status;
-    const bool overdue = deadline && now > *deadline && status.state() != Migration::RELEASING;
-    return !stopped_waiting && !overdue && now - unconfirmed_since < confirmation_patience;
-  });
-  tell(progress.finish());
-  if (!watched.ok()) last.set_reason(last.reason() + ", and the outcome is not known");
-  return last;
+Migration follow(const Client& client, const Migration& last, std::optional<Instant> deadline) {
+  return with_progress(
+      [&](const OnStatus& show) { return await_end(client, last, {deadline}, show); });
+}
+
+Migration cancel_and_follow(const Client& client, const Migration& last) {
+  return with_progress([&](const OnStatus& show) { return cancel_and_await(client, last, show); });
 }
 
 Exit exit_for(const Migration& status) {
-  if (status.state() == Migration::REFUSED) return Exit::kRefused;
-  if (status.state() == Migration::ABORTED) return Exit::kAborted;
-  if (status.quarantined_vms_size() + status.resolved_vms_size() + status.missing_vms_size() > 0)
-    return Exit::kFailed;
-  return is_final(status) ? Exit::kDone : Exit::kUnsettled;
+  switch (verdict_on(status)) {
+    case Verdict::kDone:
+      return Exit::kDone;
+    case Verdict::kRefused:
+      return Exit::kRefused;
+    case Verdict::kAborted:
+      return Exit::kAborted;
+    case Verdict::kDamaged:
+      return Exit::kFailed;
+    case Verdict::kUnsettled:
+      break;
+  }
+  return Exit::kUnsettled;
 }
 
 Report report_outcome(const Migration& status) {

@@ -8,6 +8,7 @@
 #include "cli/migration_views.h"
 #include "cli/move.h"
 #include "control/client/migrations.h"
+#include "registry/validation.h"
 
 namespace caravan {
 namespace {
@@ -31,30 +32,20 @@ Result<Report> watch(const Client& client, const std::string& id) {
   return report_outcome(follow(client, status));
 }
 
-// At any time, whether or not it has a new certificate by now.
-bool has_been_revoked(const Client& client, const std::string& host) {
-  return client.security() &&
-         client.security()->revocations().generation_for({Principal::Role::kHost, host}) > 0;
+// Its start may still be on its way.
+Result<Migration> find_to_cancel(const Client& client, const std::string& id) {
+  Result<Migration> found = show_migration(client, id);
+  if (!absl::IsNotFound(found.status()) || !is_migration_id(id)) return found;
+  ASSIGN_OR_RETURN(const bool forestalled, forestall_migration(client, id));
+  if (!forestalled) return show_migration(client, id);
+  return error(Code::kNotFound, "{}. None can start under that id any more",
+               message_of(found.status()));
 }
 
 // It is done once the VMs are known to stay where they were.
 Result<Report> cancel(const Client& client, const std::string& id) {
-  ASSIGN_OR_RETURN(Migration status, show_migration(client, id));
-  if (!is_final(status)) {
-    const Result<AgentClient> source = client.agent(status.source());
-    const Result<Migration> asked =
-        source.ok() ? source->cancel_migration(status.id()) : source.status();
-    if (asked.ok()) {
-      status = follow(client, *asked, Clock::now() + kAbortPatience, kAbortPatience);
-    } else if (has_been_revoked(client, status.source())) {
-      // The destination gives it up by itself, and then waits a little before it closes the record.
-      status = follow(client, status, Clock::now() + 2 * kAbortPatience, kAbortPatience);
-    }
-    if (!asked.ok() && !is_final(status)) {
-      status.set_reason(
-          fmt::format("it may not have been cancelled: {}", message_of(asked.status())));
-    }
-  }
+  ASSIGN_OR_RETURN(const Migration found, find_to_cancel(client, id));
+  const Migration status = cancel_and_follow(client, found);
   Report report = report_outcome(status);
   if (status.state() == Migration::COMMITTED) {
     if (status.quarantined_vms().empty() && status.resolved_vms().empty())

@@ -20,12 +20,6 @@ namespace {
 
 using api::Migration;
 
-// When a migration that starts now should be over at the latest.
-std::optional<Instant> deadline_for(const api::MigrationOptions& options) {
-  if (options.timeout_ms() == 0) return std::nullopt;
-  return Clock::now() + options.timeout_ms() * 1ms + kAbortPatience;
-}
-
 GivenUp given_up_for(const api::MigrationOptions& options) {
   return [deadline = deadline_for(options)] {
     return stopped_waiting || (deadline && Clock::now() > *deadline);

@@ -48,6 +48,8 @@
 //                             that the destination has refused only over the link
 //   migrations/ID/revived/VM  there once an operator has revived its copy in quarantine
 //   migrations/ID/word/HOST   records::Word, written once after those
+//   migrations/ID/forestalled  there if it was called off before it had a record, which it then
+//                             never gets
 //   migrations/ID/final       api::Migration, once it is closed
 //   migrations/ID/ending      api::Migration, if a quarantine keeps it open after its end
 //   migrations/ID/kept        the VMs of which the destination still has copies, a line each, if it
@@ -143,6 +145,7 @@ inline std::string word(Name id, Name host = "") { return migration(id) + "word/
 inline std::string revived(Name id, Name vm = "") { return migration(id) + "revived/" + vm; }
 inline std::string reclaimed(Name id, Name vm = "") { return migration(id) + "reclaimed/" + vm; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
+inline std::string forestalled(Name id) { return migration(id) + "forestalled"; }
 inline std::string ending(Name id) { return migration(id) + "ending"; }
 inline std::string kept(Name id) { return migration(id) + "kept"; }
 inline std::string open() { return "/caravan/open/"; }

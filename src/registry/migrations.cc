@@ -114,7 +114,8 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
                  claim_on(record.status(), source.host),
                  claim_on(record.status(), destination)},
       .reads = {{KeyRange::only(keys::incarnation(source.host))},
-                {KeyRange::only(keys::migration_record(id))}}};
+                {KeyRange::only(keys::migration_record(id))},
+                {KeyRange::only(keys::forestalled(id))}}};
   const std::string& whole = record.status().round_of();
   if (!whole.empty()) {
     opening.conditions.push_back(Condition::absent(KeyRange::only(keys::outcome(whole))));
@@ -136,6 +137,8 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
   }));
   RETURN_IF_ERROR(check_current(source, after));
   if (after.has(keys::migration_record(id), value)) return ok();
+  if (after.has(keys::forestalled(id)))
+    return error(Code::kFailedPrecondition, "it was called off before it had started");
   if (outcome_in(after, whole))
     return error(Code::kFailedPrecondition, "{} has aborted", destination);
   if (!provisos.empty() && !after.has(keys::migration_record(id))) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kMostMeanings = 8;
 constexpr int kMostReplaced = 32;
+constexpr int kMostDeleted = 2000;  // More than a roll has in hand at once.
 
 bool is_decided(const records::TemplateTag& tag, GenerationId generation) {
   return tag.decided() && GenerationId{tag.generation()} == generation;
@@ -60,6 +61,25 @@ records::TemplateTag hear_report(records::TemplateTag tag, GenerationId generati
     if (!means(tag, copy) && tag.meanings_size() < kMostMeanings) *tag.add_meanings() = copy;
   }
   return tag;
+}
+
+records::TemplateTag note_deletion(records::TemplateTag tag, const std::string& host,
+                                   const records::Holding& holding, const std::string& deleted) {
+  constexpr size_t kLongestDigest = 128;
+  if (!deleted.empty() && deleted.size() <= kLongestDigest && !was_deleted(tag, host, deleted))
+    tag.add_deleted(host + "@" + deleted);
+  auto& all = *tag.mutable_deleted();
+  for (const records::Template& copy : holding.copies())
+    all.erase(std::remove(all.begin(), all.end(), host + "@" + copy.digest()), all.end());
+  all.DeleteSubrange(0, std::max(0, all.size() - kMostDeleted));
+  return tag;
+}
+
+bool was_deleted(const records::TemplateTag& tag, const std::string& host,
+                 const std::string& digest) {
+  return std::ranges::any_of(tag.deleted(), [&](const std::string& each) {
+    return digest.empty() ? each.starts_with(host + "@") : each == host + "@" + digest;
+  });
 }
 
 bool is_tagged(const records::TemplateTag& tag, GenerationId generation,

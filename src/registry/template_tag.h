@@ -30,6 +30,14 @@ records::TemplateTag decide_tag(records::TemplateTag tag, GenerationId generatio
 records::TemplateTag hear_report(records::TemplateTag tag, GenerationId generation,
                                  const records::Holding& report);
 
+// The host has `holding` now, and any copy with the digest `deleted` has gone by an operator's
+// order.
+records::TemplateTag note_deletion(records::TemplateTag tag, const std::string& host,
+                                   const records::Holding& holding, const std::string& deleted);
+// Whether that is why the host lacks those bytes. An empty `digest` is any.
+bool was_deleted(const records::TemplateTag& tag, const std::string& host,
+                 const std::string& digest);
+
 // Whether the name stands for that copy, or may if it is conflicted.
 bool is_tagged(const records::TemplateTag& tag, GenerationId generation,
                const records::Template& copy);

@@ -74,8 +74,8 @@ Result<Name> read_name(Store& store, const std::string& name, Holders holders,
   const std::string host = self != nullptr ? self->host : "";
   const KeyRange all = KeyRange::under(keys::template_holder(name));
   std::vector<Read> reads = Hearing::reads(host);
-  for (const std::string& key :
-       {keys::template_tag(name), keys::template_holder(name, host), keys::incarnation(host)})
+  for (const std::string& key : {keys::template_tag(name), keys::template_holder(name, host),
+                                 keys::incarnation(host), keys::cordoned(host)})
     reads.push_back({KeyRange::only(key)});
   if (holders != Holders::kNone) reads.push_back({all, 1});
   ASSIGN_OR_RETURN(Snapshot found,
@@ -112,14 +112,18 @@ Transaction recording(const Incarnation& self, const Name& read, const records::
           .writes = {{record, holding.SerializeAsString()}, {index, ""}}};
 }
 
-// The same, with the tag that `read` has by now.
+// The same, with the tag that `read` has by now. A roll holds a host to the copies that it had, so
+// the tag notes any that an operator has `deleted` while a roll may be at work there.
 Transaction recording_with_tag(const Incarnation& self, const Name& read,
-                               const records::Holding& holding) {
+                               const records::Holding& holding, const std::string& deleted = "") {
+  const bool cordoned = read.stored.value_of(keys::cordoned(self.host)).starts_with(keys::kBy);
+  const records::TemplateTag noted =
+      note_deletion(read.tag, self.host, holding, cordoned ? deleted : "");
   Transaction write = recording(self, read, holding);
   const std::string key = keys::template_tag(read.name);
   write.conditions.push_back(
       Condition::not_written_since(KeyRange::only(key), read.stored.revision));
-  if (std::string tag = read.tag.SerializeAsString(); tag != read.stored.value_of(key))
+  if (std::string tag = noted.SerializeAsString(); tag != read.stored.value_of(key))
     write.writes.push_back({key, std::move(tag)});
   return write;
 }
@@ -244,7 +248,8 @@ Result<TemplateVerdict> Registry::report_template(const Incarnation& self,
     read.tag = hear_report(read.tag, read.generation, upgraded(report));
     verdict = {read.judged(completed(upgraded(report), read.holding_of(self.host))),
                read.tag.meanings_size() > 1};
-    return try_write(*store_, recording_with_tag(self, read, verdict.holding));
+    verdict.holding.clear_deleted();
+    return try_write(*store_, recording_with_tag(self, read, verdict.holding, report.deleted()));
   }));
   return verdict;
 }
@@ -292,7 +297,8 @@ Status Registry::drop_template_unless_last(const Incarnation& self, const record
                                            const Vouches& vouches) {
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Name read, read_name(*store_, record.name(), Holders::kAll, &self));
-    Transaction drop = recording(self, read, without(read.holding_of(self.host), record));
+    Transaction drop = recording_with_tag(self, read, without(read.holding_of(self.host), record),
+                                          record.digest());
     ASSIGN_OR_RETURN(const auto other, copy_elsewhere(*store_, read, record, self.host, vouches));
     drop.conditions.insert(drop.conditions.end(), other.begin(), other.end());
     return try_write(*store_, drop);

@@ -17,6 +17,12 @@ namespace caravan {
 // Valid UTF-8 of a bounded length, without control characters.
 std::string printable(std::string_view text);
 
+// Whether it is the whole of an id that `migration_id` could have made.
+inline bool is_migration_id(std::string_view id) {
+  return id.size() == 14 && id.starts_with("m-") &&
+         id.find_first_not_of("0123456789abcdef", 2) == std::string_view::npos;
+}
+
 // Makes all of a message's text printable and all of its numbers finite, at any depth. A value that
 // its enum lacks is an error, which does not stop the rest from being done.
 Status sanitize(google::protobuf::Message& message);

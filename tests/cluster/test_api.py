@@ -138,3 +138,21 @@ def test_a_wrong_request_is_refused_with_its_reason_and_recorded_by_name(cluster
 def test_every_call_is_documented():
     table = re.findall(r"^\| (`.*?) \|", (ROOT / "docs/api.md").read_text(), re.MULTILINE)
     assert set(re.findall(r"`([A-Z][a-z]\w+)`", " ".join(table))) == set(API_CALLS)
+
+
+def test_the_id_that_a_caller_gives_a_migration_must_be_a_new_one(cluster, herd):
+    first = cluster.begin("migrate", "web-0", "--to", "b", "--bandwidth", "1mbit")
+    with api_channel(cluster, "a", "operator") as channel:
+
+        def start(id):
+            text = f'id: "{id}" destination: "b" vms: "web-1"'
+            request = encoded("api.StartMigrationRequest", text)
+            channel.unary_unary("/caravan.api.Agent/StartMigration")(request, timeout=30)
+
+        for id, reason in {first: "used before", first + ".1": "twelve hexadecimal"}.items():
+            with pytest.raises(grpc.RpcError, match=reason):
+                start(id)
+        start("m-0123456789ab")
+    cluster.cli("migration", "set", first, "--bandwidth", "unlimited")
+    wait_until(lambda: len(cluster.cli("migration", "list")) == 2, "its record")
+    assert {cluster.outcome(id)["state"] for id in (first, "m-0123456789ab")} == {"committed"}

@@ -48,16 +48,32 @@ def test_an_order_that_was_never_sent_leaves_no_doubt(cluster):
     assert "host a does not answer" in said and "may have" not in said
 
 
-def test_a_drain_whose_source_falls_silent_as_it_is_asked_is_unsettled(cluster):
+def test_a_drain_whose_source_falls_silent_as_it_is_asked_never_starts(cluster):
     with Gate(cluster) as gate:
         host = add_gated_host(cluster, gate)
         cluster.cli(*CREATION)
         cluster.add_host("b")
         drain = ("drain", "a", "--to", "b")
         said = freeze_during(
+            cluster, gate, host, host_call("find_host", b"\x01b"), *drain, expect=FAILED
+        )
+        assert "fell silent" in said and "has been called off" in said
+        host.thaw()
+        (late,) = wait_until(lambda: cluster.cli("migration", "list"), "the start to be heard")
+        assert late["state"] == "refused" and cluster.vms()["x"]["host"] == "a"
+
+
+def test_it_is_unsettled_if_etcd_is_silent_too(cluster):
+    with Gate(cluster) as gate, Gate(cluster) as own:
+        host = add_gated_host(cluster, gate)
+        cluster.cli(*CREATION)
+        cluster.add_host("b")
+        own.close_at(rb"/forestalled")
+        drain = ("drain", "a", "--to", "b", "--etcd", own.url)
+        said = freeze_during(
             cluster, gate, host, host_call("find_host", b"\x01b"), *drain, expect=UNSETTLED
         )
-        assert "fell silent" in said
+        assert re.search("fell silent as it was asked to start a migration, m-", said)
 
 
 def test_a_creation_whose_record_has_no_reply_leaves_no_lost_vm(cluster):

@@ -14,7 +14,7 @@ def test_a_drain_that_the_runner_cannot_follow_still_counts(cluster, fleet):
     cluster.cli("migration", "pause", drain["id"])
     first.kill()
     with Gate(cluster) as gate:
-        gate.close_at(rb"/caravan/open/" + drain["source"].encode())
+        gate.close_at(rb"/caravan/migrations/" + drain["id"].encode())
         second = fleet.start("resume", "--etcd", gate.url)
         gate.wait_until_closed()
         wait_until(lambda: "etcd" in second.log(), "the runner to miss etcd")

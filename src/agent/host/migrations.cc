@@ -5,6 +5,7 @@
 
 #include "agent/host/arrived.h"
 #include "agent/host/migration_options.h"
+#include "registry/validation.h"
 
 namespace caravan {
 namespace {
@@ -15,7 +16,7 @@ constexpr size_t kMostProvisos = 16;
 api::Migration describe_new(const Host& host, const api::StartMigrationRequest& request,
                             const std::string& operator_name) {
   api::Migration status;
-  status.set_id(migration_id(host.platform.fresh_seed()));
+  status.set_id(request.id().empty() ? migration_id(host.platform.fresh_seed()) : request.id());
   status.set_source(host.name());
   status.set_destination(request.destination());
   status.set_mode(request.options().mode());
@@ -29,6 +30,17 @@ bool is_round(const api::Migration& status) { return !status.round_of().empty();
 
 Status not_the_source(const Host& host, const std::string& id) {
   return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host.name(), id);
+}
+
+Status id_taken(const std::string& id) {
+  return error(Code::kAlreadyExists, "the migration id '{}' has been used before", id);
+}
+
+// A second migration under one id would end the first one's record.
+Status check_id_is_new(Host& host, const std::string& id) {
+  if (!is_migration_id(id)) return invalid("a migration's id is m- and twelve hexadecimal digits");
+  const Status found = host.registry.migration(id).status();
+  return found.ok() ? id_taken(id) : absl::IsNotFound(found) ? ok() : found;
 }
 
 }  // namespace
@@ -45,15 +57,17 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   if (!request.destination().empty()) {
     ASSIGN_OR_RETURN(destination, host_.registry.host(request.destination()));
   }
+  if (!request.id().empty()) RETURN_IF_ERROR(check_id_is_new(host_, request.id()));
   api::Migration status = describe_new(host_, request, operator_name);
 
   Locked locked(host_.lock);
   if (!request.options().dry_run()) end_dry_runs(request, status.id());
   RETURN_IF_ERROR(host_.check_not_stopping());
+  if (find(status.id()).ok()) return id_taken(status.id());
   ASSIGN_OR_RETURN(Group group, choose_group(request));
   if (group.empty()) {
     locked.unlock();
-    return drain_nothing(std::move(status), request.options().dry_run());
+    return drain_nothing(std::move(status), request);
   }
   if (request.destination().empty())
     return invalid("{} has VMs to move, so name a destination", host_.name());
@@ -62,7 +76,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
       host_,
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
                     destination.record.incarnation()},
-      group, request.drain() || request.part_of_drain());
+      group, request);
   launch(outbound, [outbound, destination, provisos, skip = request.skip_if_silent()] {
     outbound->run(destination, provisos, skip);
   });
@@ -117,11 +131,13 @@ Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request
   return group;
 }
 
-Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry_run) {
+Result<api::Migration> Migrations::drain_nothing(api::Migration status,
+                                                 const api::StartMigrationRequest& request) {
+  const bool dry_run = request.options().dry_run();
   status.set_state(dry_run ? api::Migration::FITS : api::Migration::COMMITTED);
   status.set_reason("there was nothing to move");
   if (dry_run) return status;
-  RETURN_IF_ERROR(host_.registry.cordon(status.started_by()));
+  if (!request.cordoned()) RETURN_IF_ERROR(host_.registry.cordon(status.started_by()));
   RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
   return status;
 }

@@ -64,7 +64,8 @@ class Migrations {
   void end_dry_runs(const api::StartMigrationRequest& request, const std::string& id)
       REQUIRES(host_lock);
   Result<Group> choose_group(const api::StartMigrationRequest& request) const REQUIRES(host_lock);
-  Result<api::Migration> drain_nothing(api::Migration status, bool dry_run);
+  Result<api::Migration> drain_nothing(api::Migration status,
+                                       const api::StartMigrationRequest& request);
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);
   void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
   void remember(const api::Migration& status) REQUIRES(mutex_);

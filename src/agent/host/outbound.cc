@@ -32,13 +32,14 @@ bool may_be_cut_off(const Status& failure) {
 
 }  // namespace
 
-Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
+Outbound::Outbound(Host& host, const Source::Order& order, const Group& group,
+                   const api::StartMigrationRequest& request)
     : host_(host),
       id_(order.status.id()),
       options_(order.options),
-      drain_(drain && !options_.dry_run()),
+      drain_((request.drain() || request.part_of_drain()) && !options_.dry_run()),
       driver_(host, id_),
-      cordon_settled_(!drain_) {
+      cordon_settled_(!drain_ || request.cordoned()) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
   driver_.attach(source_.emplace(host.hypervisor, order, group, driver_.wake()));
   *record_.mutable_status() = source_->status();

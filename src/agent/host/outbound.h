@@ -20,8 +20,8 @@ namespace caravan {
 class Outbound {
  public:
   // From here on the group is busy. `run` takes the migration to its end, in the calling thread.
-  Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
-      REQUIRES(host_lock);
+  Outbound(Host& host, const Source::Order& order, const Group& group,
+           const api::StartMigrationRequest& request) REQUIRES(host_lock);
   void run(const HostEntry& destination, const Provisos& provisos, bool skip_if_silent);
   // Likewise `settle`, for one that an earlier agent left.
   Outbound(Host& host, const MigrationEntry& entry) REQUIRES(host_lock);

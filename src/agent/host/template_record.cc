@@ -67,8 +67,9 @@ Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames, 
   return kept;
 }
 
-Status TemplateRecord::withdraw(const std::string& digest, bool force) {
+Status TemplateRecord::withdraw(const std::string& digest, bool force, bool by_order) {
   records::Holding rest = shelf_.possible_copies();
+  if (by_order) rest.set_deleted(digest);
   auto& copies = *rest.mutable_copies();
   const auto own = std::find_if(copies.begin(), copies.end(),
                                 [&](auto& copy) { return copy.digest() == digest; });
@@ -89,7 +90,7 @@ Status TemplateRecord::withdraw(const std::string& digest, bool force) {
 }
 
 Status TemplateRecord::remove(const std::string& digest, bool force) {
-  const Status withdrawn = withdraw(digest, force);
+  const Status withdrawn = withdraw(digest, force, /*by_order=*/true);
   if (absl::IsUnavailable(withdrawn)) settled_ = false;
   RETURN_IF_ERROR(withdrawn);
   const Status removed = shelf_.remove(digest);

@@ -41,7 +41,7 @@ class TemplateRecord {
   Status repair() REQUIRES(host_lock);
 
  private:
-  Status withdraw(const std::string& digest, bool force) REQUIRES(host_lock);
+  Status withdraw(const std::string& digest, bool force, bool by_order = false) REQUIRES(host_lock);
 
   Host& host_;
   TemplateShelf& shelf_;

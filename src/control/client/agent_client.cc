@@ -491,9 +491,11 @@ Result<api::Migration> AgentClient::start_migration(
   const grpc::Status status = stub_->StartMigration(&context, request, &started);
   if (status.ok()) return sanitized(std::move(started));
   if (!is_silence(status) || request.options().dry_run()) return explain(status);
-  return unsettled(host_, fmt::format("{0} fell silent as it was asked to start a migration, and "
-                                      "may have done so; see `caravan migration list --host {0}`",
-                                      host_));
+  const std::string what = request.id().empty() ? "" : ", " + request.id();
+  return unsettled(host_, fmt::format("{0} fell silent as it was asked to start a migration{1}, "
+                                      "and may have done so; see `caravan migration list --host "
+                                      "{0}`",
+                                      host_, what));
 }
 
 Result<api::Migration> AgentClient::cancel_migration(const std::string& id) const {

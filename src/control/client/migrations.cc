@@ -7,10 +7,13 @@
 #include <system_error>
 #include <thread>
 
+#include "base/ids.h"
+#include "base/random.h"
 #include "base/units.h"
 #include "control/client/parallel.h"
 #include "control/client/short_ids.h"
 #include "control/client/unsettled.h"
+#include "registry/keys.h"
 
 namespace caravan {
 namespace {
@@ -160,6 +163,44 @@ Result<api::Migration> show_migration(const Client& client, const std::string& i
   ASSIGN_OR_RETURN(const MigrationEntry entry, find_migration(client.registry(), id));
   const api::Migration status = current_status(client, entry);
   return entry.open ? status : with_quarantine_checked(client, status);
+}
+
+Result<bool> forestall_migration(const Client& client, const std::string& id) {
+  const KeyRange mark = KeyRange::only(keys::forestalled(id));
+  ASSIGN_OR_RETURN(const auto after,
+                   client.store().transact(
+                       {.conditions = {Condition::absent(KeyRange::under(keys::migration(id)))},
+                        .writes = {{mark.begin, ""}},
+                        .reads = {{mark}}}));
+  return after.has(mark.begin);
+}
+
+Result<api::Migration> show_or_forestall(const Client& client, const std::string& id,
+                                         const std::string& source) {
+  Result<api::Migration> shown = show_migration(client, id);
+  if (!absl::IsNotFound(shown.status())) return shown;
+  RETURN_IF_ERROR(forestall_migration(client, id).status());
+  shown = show_migration(client, id);
+  if (!absl::IsNotFound(shown.status())) return shown;
+  api::Migration status;
+  status.set_id(id);
+  status.set_source(source);
+  status.set_state(api::Migration::REFUSED);
+  status.set_reason("etcd has no record of it, and it can no longer start");
+  return status;
+}
+
+Result<api::Migration> send_start(const Client& client, const AgentClient& source,
+                                  api::StartMigrationRequest request) {
+  if (request.id().empty() && !request.options().dry_run())
+    request.set_id(migration_id(fresh_seed()));
+  Result<api::Migration> started = source.start_migration(request);
+  if (!is_unsettled(started.status()) || !forestall_migration(client, request.id()).value_or(false))
+    return started;
+  return error(Code::kDeadlineExceeded,
+               "{} fell silent as it was asked to start a migration. That has been called off, so "
+               "its VMs stay there",
+               source.host());
 }
 
 Result<api::Migration> watch_migration(

@@ -310,7 +310,7 @@ Result<Migration> start_migration(const Client& client, const std::string& sourc
     api::StartMigrationRequest provided = of_the_living;
     provided.mutable_provisos()->insert(clearance.provisos.begin(), clearance.provisos.end());
     if (before_start) RETURN_IF_ERROR(before_start(provided));
-    ASSIGN_OR_RETURN(const Migration started, agent.start_migration(provided));
+    ASSIGN_OR_RETURN(const Migration started, send_start(client, agent, provided));
     if (request.options().dry_run()) clearance.source_turn.reset();  // It gets no record.
     if (!clearance.source_turn && !clearance.turn) return started;
     ASSIGN_OR_RETURN(Migration answer, await_record(client, started, clearance, given_up));

@@ -5,12 +5,10 @@
 
 #include <algorithm>
 #include <optional>
-#include <thread>
 #include <utility>
 
 #include "base/units.h"
 #include "control/client/hosts.h"
-#include "control/client/migrations.h"
 #include "control/client/parallel.h"
 #include "control/client/release.h"
 #include "control/client/templates.h"
@@ -18,10 +16,13 @@
 #include "control/fleet/doubling_store.h"
 #include "control/fleet/drain.h"
 #include "control/fleet/hook.h"
+#include "control/fleet/polling.h"
+#include "control/fleet/remains.h"
 #include "control/fleet/roll.h"
 #include "control/fleet/roll_store.h"
 #include "registry/generation.h"
 #include "registry/keys.h"
+#include "registry/template_tag.h"
 #include "registry/validation.h"
 
 namespace caravan {
@@ -34,27 +35,6 @@ Status forget_hook(Store& store, const std::string& host) {
   return store
       .transact({{Condition::not_written_since(key, found.revision)}, {Write::erase(key.begin)}})
       .status();
-}
-
-// Looks often at first, since most waits are short.
-class Poll {
- public:
-  void pause() {
-    std::this_thread::sleep_for(interval_);
-    interval_ = std::min<Duration>(interval_ * 3 / 2, 1s);
-  }
-
- private:
-  Duration interval_ = 10ms;
-};
-
-Status called_off() { return error(Code::kCancelled, "it was called off"); }
-
-Status in_quarantine(const api::Migration& migration, const auto& vms) {
-  return error(Code::kDataLoss,
-               "migration {0} has left VMs in quarantine on {1}, which must not be switched off; "
-               "see `caravan migration show {0}`: {2}",
-               migration.id(), migration.source(), fmt::join(vms, ", "));
 }
 
 // A holder that is away for its own maintenance will be held to the template when it returns. An
@@ -73,6 +53,14 @@ Result<bool> is_with_one_in_service(const Client& client, const api::Roll& roll,
   return false;
 }
 
+Result<bool> was_deleted_by_order(const Client& client, const std::string& host,
+                                  const std::string& name, const std::string& digest) {
+  const std::string key = keys::template_tag(name);
+  ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::only(key)}));
+  const Result<records::TemplateTag> tag = decode<records::TemplateTag>(found, key);
+  return tag.ok() && was_deleted(*tag, host, digest);
+}
+
 Status check_templates_survive(const Client& client, const std::string& roll,
                                const api::RollHost& host) {
   std::vector<std::string> lost;
@@ -80,6 +68,8 @@ Status check_templates_survive(const Client& client, const std::string& roll,
     auto [name, digest] = std::pair<std::string, std::string>(absl::StrSplit(noted, '@'));
     if (host.template_digests().contains(noted)) digest = host.template_digests().at(noted);
     if (has_sound_copy(client, host.name(), name, digest)) continue;
+    ASSIGN_OR_RETURN(const bool deleted, was_deleted_by_order(client, host.name(), name, digest));
+    if (deleted) continue;
     // In this order, so that a holder which returns meanwhile is not missed.
     ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client.store(), roll));
     if (api::RollHost* const own = find_host(stored.roll, host.name())) own->clear_templates();
@@ -169,24 +159,6 @@ void HostTask::note_return(const AgentClient& agent) const {
   forget_hook(client.store(), host.name()).IgnoreError();
 }
 
-void HostTask::outlast_moves() const {
-  const bool draining = host.step() == api::RollHost::DRAINING;
-  const auto goes_on = [&](const MigrationEntry& entry) {
-    const api::Migration& status = entry.record.status();
-    if (entry.outcome || (draining ? status.source() : status.destination()) != host.name())
-      return false;
-    if (directive == Directive::kCancel) cancel(status);
-    if (client.registry().is_alive(status.source()).value_or(true)) return true;
-    const Result<AgentClient> agent = client.agent(status.source());
-    return !agent.ok() ? absl::IsUnavailable(agent.status()) : agent->get_host().ok();
-  };
-  for (Poll poll; directive != Directive::kLeave; poll.pause()) {
-    const auto open = client.registry().open_migrations_of(host.name());
-    if (open.ok() ? std::ranges::none_of(*open, goes_on) : !absl::IsUnavailable(open.status()))
-      return;
-  }
-}
-
 Status HostTask::empty_host() const {
   ASSIGN_OR_RETURN(const uint32_t vms, count_vms_when_quiet());
   RETURN_IF_ERROR(check_selected());
@@ -197,54 +169,27 @@ Status HostTask::empty_host() const {
 Status HostTask::check_empty() const {
   RETURN_IF_ERROR(count_vms_when_quiet().status());
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
-  ASSIGN_OR_RETURN(const api::Emptiness said, agent.check_empty());
-  if (said.empty()) return ok();
-  if (!said.unsaved_templates().empty()) {
+  ASSIGN_OR_RETURN(const Remains remains, look_for_remains(client, agent));
+  if (remains.empty) return ok();
+  if (!remains.templates.empty()) {
     return error(Code::kFailedPrecondition,
                  "the last copy of template {} is not safe on its disk, so a reboot would lose it; "
                  "see `caravan template list`",
-                 fmt::join(said.unsaved_templates(), ", "));
+                 fmt::join(remains.templates, ", "));
   }
   return error(Code::kFailedPrecondition,
                "it still has {} VMs, or copies of them, and {} migrations on their way in; see "
                "`caravan migration list --host {}`",
-               said.vms_size(), said.inbound_migrations_size(), host.name());
+               remains.vms.size(), remains.migrations.size(), host.name());
 }
 
-// Waits out the host's migrations, such as an earlier runner's drain. A migration is opened before
-// its destination looks at its own cordon, so one that is not open by now will be refused.
 Result<uint32_t> HostTask::count_vms_when_quiet() const {
-  for (Poll poll; directive != Directive::kLeave; poll.pause()) {
-    auto found = client.registry().open_migrations_of(host.name());
-    if (absl::IsUnavailable(found.status())) continue;
-    ASSIGN_OR_RETURN(auto open, std::move(found));
-    // Such a record is open only until its source has taken back what did not arrive here.
-    std::erase_if(open, [&](const MigrationEntry& entry) {
-      return entry.record.status().destination() == host.name() &&
-             entry.account.state == api::Migration::ABORTED && !entry.account.left_out.empty();
-    });
-    const Result<api::Host> shown = show_host(client, host.name());
-    if (absl::IsUnavailable(shown.status())) continue;  // That is etcd, and not the host.
-    ASSIGN_OR_RETURN(const api::Host now, shown);
-    if (now.state() == api::Host::UNREACHABLE)
-      return error(Code::kUnavailable, "it is unreachable");
-    RETURN_IF_ERROR(check_same_api(now.name(), now.version()));
-    if (open.empty()) return now.vms() + now.vms_arriving();
-    // Only an operator can settle such a migration, so it is no use waiting.
-    for (const MigrationEntry& entry : open) {
-      if (now.vms_set_aside().empty() || entry.record.status().source() != host.name()) continue;
-      const Result<api::Migration> status = show_migration(client, entry.record.status().id());
-      if (status.ok() && !status->quarantined_vms().empty())
-        return in_quarantine(*status, status->quarantined_vms());
-    }
-    if (directive != Directive::kCancel) continue;
-    const auto outbound = std::ranges::find_if(open, [&](const MigrationEntry& entry) {
-      return entry.record.status().source() == host.name();
-    });
-    if (outbound == open.end()) break;
-    cancel(outbound->record.status());
-  }
-  return called_off();
+  RETURN_IF_ERROR(moves.finish_earlier(options().migration()));
+  RETURN_IF_ERROR(moves.await_quiet(options().migration()));
+  ASSIGN_OR_RETURN(const api::Host now, show_host(client, host.name()));
+  if (now.state() == api::Host::UNREACHABLE) return error(Code::kUnavailable, "it is unreachable");
+  RETURN_IF_ERROR(check_same_api(now.name(), now.version()));
+  return now.vms() + now.vms_arriving();
 }
 
 // This process may have been frozen for long enough to be replaced.
@@ -255,19 +200,17 @@ Status HostTask::check_in_charge() const {
 }
 
 Status HostTask::drain() const {
-  RETURN_IF_ERROR(check_in_charge());
-  DrainOrder order{.source = host.name(), .options = options().migration()};
-  order.before_start = [&](const api::StartMigrationRequest& request) {
-    return note_doubling(client, roll, host.name(), request.destination());
-  };
-  api::Migration status;
-  if (host.destination().empty()) {
+  const auto start = [&](const DrainOrder& given) -> Result<api::Migration> {
+    DrainOrder order = given;
+    order.before_start = [&](api::StartMigrationRequest& request) {
+      RETURN_IF_ERROR(given.before_start(request));
+      return note_doubling(client, roll, host.name(), request.destination());
+    };
+    if (!host.destination().empty()) return offer_drain(client, order, host.destination());
     ASSIGN_OR_RETURN(const PlacedDrain placed, place_drain(client, order));
-    status = placed.migrations.front();
-  } else {
-    ASSIGN_OR_RETURN(status, offer_drain(client, order, host.destination()));
-  }
-  return see_through(status);
+    return placed.migrations.front();
+  };
+  return moves.carry_out(host.name(), options().migration(), start);
 }
 
 Status HostTask::refill() const {
@@ -293,64 +236,66 @@ Status HostTask::move(const std::vector<std::string>& vms, const std::string& fr
   request.set_destination(to);
   request.mutable_vms()->Assign(vms.begin(), vms.end());
   *request.mutable_options() = options().migration();
-  RETURN_IF_ERROR(check_in_charge());
-  ASSIGN_OR_RETURN(const api::Migration started, start_migration(client, from, request));
-  return see_through(started);
+  return moves.carry_out(from, request.options(), [&](const DrainOrder& order) {
+    return start_migration(client, from, request, /*ignore_rules=*/false, order.given_up,
+                           order.before_start);
+  });
 }
 
-Status HostTask::see_through(api::Migration status) const {
-  ASSIGN_OR_RETURN(status, watch_migration(client, status, [&](const api::Migration& latest) {
-                     if (directive == Directive::kCancel && !is_final(latest)) cancel(latest);
-                     return directive != Directive::kLeave;
-                   }));
-  if (!status.quarantined_vms().empty()) return in_quarantine(status, status.quarantined_vms());
-  if (!status.missing_vms().empty() || !status.resolved_vms().empty())
-    return error(Code::kDataLoss, "VMs of migration {} are missing", status.id());
-  if (status.state() == api::Migration::COMMITTED) return ok();
-  return error(Code::kAborted, "migration {} did not commit: {}", status.id(), status.reason());
-}
-
-// The callers go on watching, and ask again.
-void HostTask::cancel(const api::Migration& migration) const {
-  if (const Result<AgentClient> source = client.agent(migration.source()); source.ok()) {
-    source->cancel_migration(migration.id()).IgnoreError();
+// Empty if it is back, and otherwise how it is not.
+Result<std::string> HostTask::look_for_return(const api::RollOptions& ordered,
+                                              const api::Host& now) const {
+  if (now.state() == api::Host::UNREACHABLE) return "its agent has not returned";
+  RETURN_IF_ERROR(check_same_api(now.name(), now.version()));
+  constexpr const char* kNotRestarted = "the host has not restarted";
+  if (ordered.expect_restart() && now.incarnation() <= host.incarnation()) return kNotRestarted;
+  const int64_t asked_ms = unix_ms();
+  const AgentClient agent = client.agent(now);
+  const Result<api::HostCheck> check = agent.check_host();
+  if (!check.ok()) return "it has not answered `caravan host check`";
+  if (ordered.expect_restart()) {
+    const bool restarted = has_restarted(host, *check, asked_ms);
+    agent.expect_restart(!restarted).IgnoreError();
+    if (!restarted) return kNotRestarted;
   }
+  if (!check->problems().empty())
+    return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
+  if (!ordered.exec().empty()) note_return(agent);
+  return "";
 }
 
+// The time in which the registry is silent is not counted, since an agent needs it to start.
 Status HostTask::await_return() const {
-  const Instant began = Clock::now();
-  for (Poll poll; directive != Directive::kLeave; poll.pause()) {
+  Duration waited = 0s;
+  for (Poll poll; directive != Directive::kLeave;) {
     const api::RollOptions ordered = options();
     // Such a roll can only be cancelled. A host that an operator has accepted has no hook's end.
     if (host.hook_ended_unix_ms() != 0 && !check_restart_is_stated(ordered).ok())
       return error(Code::kFailedPrecondition, "its hook may have ordered a reboot");
+    const Result<HostEntry> entry = client.registry().host(host.name());
+    if (absl::IsNotFound(entry.status())) return ok();  // The hook, or an operator, has deleted it.
+    if (absl::IsUnavailable(entry.status())) {
+      poll.pause();
+      continue;
+    }
+    RETURN_IF_ERROR(entry.status());
+    const Instant began = Clock::now();
+    const api::Host now = ask_agent(client, as_published(*entry));
+    ASSIGN_OR_RETURN(const std::string lack, look_for_return(ordered, now));
     const Duration limit = ordered.return_timeout_ms() * 1ms;
-    const Result<api::Host> now = show_host(client, host.name());
-    if (absl::IsNotFound(now.status())) return ok();  // The hook, or an operator, has deleted it.
-    const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
-    if (answers) RETURN_IF_ERROR(check_same_api(now->name(), now->version()));
-    if (answers && (!ordered.expect_restart() || now->incarnation() > host.incarnation())) {
-      const int64_t asked_ms = unix_ms();
-      const AgentClient agent = client.agent(*now);
-      const Result<api::HostCheck> check = agent.check_host();
-      const bool back =
-          check.ok() && (!ordered.expect_restart() || has_restarted(host, *check, asked_ms));
-      if (ordered.expect_restart() && check.ok()) agent.expect_restart(!back).IgnoreError();
-      if (back && check->problems().empty()) {
-        if (!ordered.exec().empty()) note_return(agent);
-        Status kept = check_templates_survive(client, roll, host);
-        if (!absl::IsUnavailable(kept)) return kept;
-      } else if (back) {
-        return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
-      }
+    if (lack.empty()) {
+      Status kept = check_templates_survive(client, roll, host);
+      if (!absl::IsUnavailable(kept)) return kept;
+      poll.pause();
+      continue;
     }
-    if (Clock::now() - began > limit) {
-      if (answers && ordered.expect_restart())
-        client.agent(*now).expect_restart(false).IgnoreError();
-      return error(Code::kDeadlineExceeded, "{} after {}",
-                   answers ? "the host has not restarted" : "its agent has not returned",
-                   format_duration(limit));
+    if (waited + (Clock::now() - began) > limit) {
+      if (now.state() != api::Host::UNREACHABLE && ordered.expect_restart())
+        client.agent(now).expect_restart(false).IgnoreError();
+      return error(Code::kDeadlineExceeded, "{} after {}", lack, format_duration(limit));
     }
+    poll.pause();
+    waited += Clock::now() - began;
   }
   return called_off();
 }

@@ -8,16 +8,10 @@
 #include <optional>
 
 #include "control/client/client.h"
+#include "control/fleet/roll_moves.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {
-
-// What the runner wants of the tasks that are under way.
-enum class Directive {
-  kGoOn,
-  kCancel,  // Abort drains.
-  kLeave,   // Return soon, and leave drains running for the next runner.
-};
 
 struct HostTask {
   Client client;
@@ -26,6 +20,7 @@ struct HostTask {
   std::function<api::RollOptions()> options;  // An operator may change them at any moment.
   api::RollHost host;                         // Cordoned, unless it is to be refilled.
   const std::atomic<Directive>& directive;
+  RollMoves& moves;
 
   // OK once the host's agent has said that it may be switched off.
   Status empty_host() const;
@@ -33,9 +28,6 @@ struct HostTask {
   // the hook of a roll that etcd has forgotten may still run there, it gives words that say so.
   Result<std::string> clear_for_hook() const;
   void end_hook() const;  // Tells the host and the registry, if they answer.
-  // After a failure, returns once no move of this step goes on, since the limits count it till
-  // then.
-  void outlast_moves() const;
   // OK once its agent answers and its reference counts are right.
   Status await_return() const;
   // OK once the group that it is to take has come, or is no longer mixed on its source.
@@ -47,13 +39,12 @@ struct HostTask {
   Status check_selected() const;
   Status check_in_charge() const;
   Result<std::string> find_forgotten_hook() const;
+  Result<std::string> look_for_return(const api::RollOptions& ordered, const api::Host& now) const;
   void note_return(const AgentClient& agent) const;
   Status drain() const;
   Status take_in() const;
   Status move(const std::vector<std::string>& vms, const std::string& from,
               const std::string& to) const;
-  Status see_through(api::Migration status) const;
-  void cancel(const api::Migration& migration) const;
 };
 
 }  // namespace caravan

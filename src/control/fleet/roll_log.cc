@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/json/json.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "control/fleet/roll.h"
 
@@ -26,6 +27,12 @@ std::string describe(const RollHost& host, RollHost::Step before) {
 
 }  // namespace
 
+RollLog::RollLog(Sink sink)
+    : sink_(std::move(sink)), writer_(own_thread([this] {
+        while (more_.wait(1h)) pass_on();
+        pass_on();
+      })) {}
+
 void RollLog::count(const api::Roll& roll) {
   done_ = count_hosts(roll, RollHost::DONE) + count_hosts(roll, RollHost::REFILLING);
   hosts_ = roll.hosts_size();
@@ -42,6 +49,8 @@ void RollLog::say_changes(const api::Roll& before, const api::Roll& after) {
           (host.step() != was.step() || host.failed_attempts() != was.failed_attempts())) {
         say(host.name(), describe(host, was.step()));
       }
+      if (under_way && !host.waits_for().empty() && host.waits_for() != was.waits_for())
+        say(host.name(), host.waits_for());
     }
   }
   if (after.opens_unix_ms() != 0 && after.opens_unix_ms() != before.opens_unix_ms())
@@ -56,10 +65,33 @@ void RollLog::quote_hook(const std::string& host, const std::string& line) const
   write(fmt::format("{}| {}", host, line));
 }
 
-void RollLog::write(const std::string& text) const {
+std::string RollLog::line_of(const std::string& text) const {
   const std::string hosts = std::to_string(hosts_);
-  sink_(fmt::format("{} [{:>{}}/{}] {}", format_utc(unix_ms()), done_.load(), hosts.size(), hosts,
-                    text));
+  return fmt::format("{} [{:>{}}/{}] {}", format_utc(unix_ms()), done_.load(), hosts.size(), hosts,
+                     text);
+}
+
+void RollLog::write(const std::string& text) const {
+  const MutexLock lock(mutex_);
+  unread_bytes_ += unread_.emplace_back(line_of(text)).size();
+  for (; unread_bytes_ > kMostBytesUnread; unread_.pop_front(), ++left_out_)
+    unread_bytes_ -= unread_.front().size();
+  more_.signal();
+}
+
+void RollLog::pass_on() {
+  MutexLock lock(mutex_);
+  while (!unread_.empty()) {
+    const size_t left_out = std::exchange(left_out_, 0);
+    const std::string line = std::move(unread_.front());
+    unread_.pop_front();
+    unread_bytes_ -= line.size();
+    lock.unlock();
+    if (left_out > 0)
+      sink_(line_of(fmt::format("{} lines are left out, since nobody read them", left_out)));
+    sink_(line);
+    lock.lock();
+  }
 }
 
 std::vector<Deed> endings_between(const api::Roll& before, const api::Roll& after) {

@@ -19,6 +19,7 @@ std::string head_key(Name id = "") { return "/caravan/roll/heads/" + id; }
 std::string members_key(Name id) { return "/caravan/roll/members/" + id; }
 std::string host_key(Name id, Name host = "") { return "/caravan/roll/hosts/" + id + "/" + host; }
 std::string alive_key(Name id = "") { return "/caravan/roll/alive/" + id; }
+std::string steering_key(Name id) { return "/caravan/roll/steering/" + id; }
 std::string erasing_key(Name id = "") { return "/caravan/roll/erasing/" + id; }
 constexpr const char* kOpened = "/caravan/roll/opened";
 
@@ -250,6 +251,8 @@ Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredR
   const bool fresh = before.roll.id().empty();
   after.set_writes(before.roll.writes() + 1);
   Transaction write{.conditions = unchanged(after.id(), before.revision, before.head)};
+  if (after.advances() != before.roll.advances())
+    write.conditions.push_back(Condition::absent(KeyRange::only(steering_key(after.id()))));
   std::vector<Transaction> parts;
   if (is_open(after) && (fresh || !is_open(before.roll))) {
     ASSIGN_OR_RETURN(const Snapshot now, store.read({KeyRange::only(kOpened)}));
@@ -285,11 +288,16 @@ Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredR
 Result<api::Roll> change_roll(const Client& client, const std::string& id,
                               const std::function<Status(api::Roll&)>& change) {
   api::Roll after;
+  std::unique_ptr<LeasedKey> right_of_way;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const StoredRoll before, read_roll(client.store(), id));
     after = before.roll;
     RETURN_IF_ERROR(change(after));
     ASSIGN_OR_RETURN(const auto written, write_roll(client, before, after));
+    // A busy runner that is nearer to etcd would win every time.
+    if (!written && !right_of_way) {
+      ASSIGN_OR_RETURN(right_of_way, LeasedKey::acquire(client.store(), steering_key(id)));
+    }
     return written.has_value();
   }));
   return after;

@@ -8,6 +8,7 @@
 //   doublings/ID/   api::Doubling; see doubling_store.h
 //   vouchers/ID/    left by release 0.1.0, and erased with the roll
 //   alive/ID        there while a runner renews its lease
+//   steering/ID     there while an operator who has lost a race tries again; no runner writes then
 //   erasing/ID      there from when the head is erased until the rest is
 //   opened          rewritten whenever a roll starts or is taken up again
 //

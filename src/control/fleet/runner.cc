@@ -19,8 +19,11 @@
 #include "control/fleet/fleet_view.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/host_task.h"
+#include "control/fleet/outages.h"
+#include "control/fleet/polling.h"
 #include "control/fleet/roll_store.h"
 #include "control/fleet/schedule.h"
+#include "control/fleet/standby.h"
 #include "control/fleet/stocking.h"
 #include "control/fleet/window.h"
 
@@ -73,7 +76,8 @@ bool is_open_now(const std::string& window) {
 // else happens in the thread that calls `run`.
 class Runner {
  public:
-  Runner(const Client& client, const RunnerOptions& options) : client_(client), options_(options) {}
+  Runner(const Client& client, const RunnerOptions& options)
+      : outages_(client), options_(options) {}
   Runner(const Runner&) = delete;
   Runner& operator=(const Runner&) = delete;
   ~Runner() { directive_ = Directive::kLeave; }
@@ -138,10 +142,12 @@ class Runner {
     ASSIGN_OR_RETURN(const bool stored, store(std::move(next)));
     if (!stored) return true;
     in_charge_ = true;
+    for (auto& [host, moves] : moves_) moves.note_stored(*find_host(stored_.roll, host));
     // Hosts whose own agents have just said, under their certificates, that they are empty.
     std::set<std::string> emptied;
     for (const auto& [host, ending] : endings) {
       tasks_.erase(host);
+      moves_.erase(host);
       if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
       const MutexLock locked(mutex_);
       endings_.erase(host);
@@ -191,10 +197,16 @@ class Runner {
       // The seal tells whose the runner is.
       if (options_.hook) next.set_seal(seal_of(next, client_.security()));
     }
+    for (const auto& [name, moves] : moves_) moves.write_to(*find_host(next, name));
     for (const auto& [name, ending] : endings) {
       for (const api::Host& host : ending.seen) view_.note_seen(host);
       mixes_.doubt();
       RollHost& member = *find_host(next, name);
+      // Whoever cancels the roll is told how it has ended.
+      if (moves_.at(name).has_seen_the_end() && !is_called_off(next) && !leaving) {
+        member.clear_migration();
+        member.clear_migration_source();
+      }
       // The next turn may come before the rules are read again.
       if (ending.step == RollHost::DRAINING && ending.result.ok() && ending.seen.size() > 1)
         view_.rules.move_all(name, ending.seen.back().name());
@@ -272,7 +284,9 @@ class Runner {
       const MutexLock lock(mutex_);
       return roll_options_;
     };
-    HostTask task{client_, stored_.roll.id(), name_, options, host, directive_};
+    RollMoves& moves =
+        moves_.try_emplace(host.name(), client_, host, directive_, ended_).first->second;
+    HostTask task{client_, stored_.roll.id(), name_, options, host, directive_, moves};
     std::shared_ptr<Stocking> stocking;
     if (host.step() == RollHost::DRAINING) stocking = stocker_.before_drain(stored_.roll, host);
     tasks_[host.name()] =
@@ -284,11 +298,28 @@ class Runner {
           Ending ending = fresh && !is_open_now(task.options().window())
                               ? Ending{.step = task.host.step(), .put_off = true}
                           : task.host.step() == RollHost::SERVICING ? service(task, emptied)
-                                                                    : perform(task);
+                          : is_moving(task.host) ? despite_outages([&] { return perform(task); })
+                                                 : perform(task);
           const MutexLock lock(mutex_);
           endings_[task.host.name()] = std::move(ending);
           ended_.signal();
         });
+  }
+
+  // A failure for which a silent registry may be to blame is not the host's, so the work is done
+  // again once that answers. How a migration has ended is known in any case.
+  Ending despite_outages(const std::function<Ending()>& work) const {
+    while (true) {
+      const uint64_t silences = outages_.silences();
+      Ending ending = work();
+      if (ending.result.ok() || absl::IsAborted(ending.result) || absl::IsDataLoss(ending.result))
+        return ending;
+      for (Poll poll; directive_ == Directive::kGoOn; poll.pause()) {
+        if (!absl::IsUnavailable(read_roll_head(client_.store(), options_.roll.id()).status()))
+          break;
+      }
+      if (outages_.silences() == silences || directive_ != Directive::kGoOn) return ending;
+    }
   }
 
   // etcd's word is not enough for a hook, which may reboot its host.
@@ -300,8 +331,12 @@ class Runner {
       return {kStep, error(Code::kDataLoss,
                            "etcd says that it is drained, but this runner did not drain it")};
     }
-    const Result<std::string> earlier = task.clear_for_hook();
-    if (!earlier.ok()) return {RollHost::DRAINING, earlier.status()};
+    Result<std::string> earlier;
+    const Ending cleared = despite_outages([&] {
+      earlier = task.clear_for_hook();
+      return Ending{RollHost::DRAINING, earlier.status()};
+    });
+    if (!earlier.ok()) return cleared;
     if (!earlier->empty()) return {.step = kStep, .earlier_hook = *earlier};
     const int64_t began_ms = unix_ms();
     auto [result, lines] = run_hook(
@@ -333,10 +368,12 @@ class Runner {
     Ending ending = is_moving(host)
                         ? Ending{host.step(), draining ? task.empty_host() : task.refill()}
                         : await_return(task);
-    if (is_moving(host) && !ending.result.ok()) task.outlast_moves();
     if (draining && ending.result.ok() && task.options().expect_restart())
       ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
-    if (draining) involved.push_back(host.destination());
+    // Placement may have chosen it.
+    if (draining)
+      involved.push_back(host.destination().empty() ? task.moves.destination()
+                                                    : host.destination());
     for (const std::string& name : involved) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
@@ -349,7 +386,8 @@ class Runner {
     return ending;
   }
 
-  const Client& client_;
+  const OutageCounter outages_;
+  const Client& client_ = outages_.client();
   const RunnerOptions& options_;
   const std::string name_ = runner_name();
   const std::string plan_ = plan_of(options_.roll);
@@ -364,28 +402,18 @@ class Runner {
   Mutex mutex_;
   api::RollOptions roll_options_ GUARDED_BY(mutex_);          // Where all tasks read them.
   std::map<std::string, Ending> endings_ GUARDED_BY(mutex_);  // Kept until they are stored.
+  std::map<std::string, RollMoves> moves_;                    // Of each of the tasks.
   std::map<std::string, std::jthread> tasks_;
 };
 
 }  // namespace
 
 Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
-  Store& store = client.store();
   const std::string& id = options.roll.id();
   allow_all_descriptors();  // Each drain and each hook needs some.
-  std::string announced;
-  for (; !options.leaving; std::this_thread::sleep_for(kPollInterval)) {
-    const Result<api::Roll> head = read_roll_head(store, id);
-    if (absl::IsUnavailable(head.status())) continue;
-    RETURN_IF_ERROR(head.status());
-    if (is_over(*head)) break;
-    if (head->runner_alive()) {
-      if (std::exchange(announced, head->runner()) != head->runner())
-        options.log.say(id, fmt::format("standing by while {} runs it", head->runner()));
-      continue;
-    }
-    const auto lease = acquire_runner_lease(store, id);
-    if (!lease.ok() || *lease == nullptr) continue;
+  while (true) {
+    ASSIGN_OR_RETURN(const auto lease, stand_by(client.store(), id, options.leaving, options.log));
+    if (lease == nullptr) break;
     RETURN_IF_ERROR(Runner(client, options).run());
   }
   ASSIGN_OR_RETURN(StoredRoll last, read_roll(client.store(), id));

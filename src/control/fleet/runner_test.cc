@@ -9,6 +9,7 @@
 #include "control/fleet/launch.h"
 #include "control/fleet/roll_store.h"
 #include "control/fleet/site.h"
+#include "control/fleet/standby.h"
 #include "registry/memory_store.h"
 
 namespace caravan {
@@ -124,6 +125,102 @@ TEST(Runner, StopsIfItsRollGoesBackToAnEarlierState) {
   must(client.store().transact({.writes = {{"/caravan/roll/heads/r-1", backup}}}));
   leaving = running.wait_for(1min) != std::future_status::ready;
   EXPECT_THAT(running.get(), FailsWith(Code::kDataLoss, "restored"));
+}
+
+// Another process's way to the same etcd. Whatever `before` returns but OK is a call's answer.
+class Way final : public Store {
+ public:
+  Way(Store& store, std::function<Status(const Transaction&)> before)
+      : store_(store), before_(std::move(before)) {}
+
+  Result<Reply> transact(const Transaction& transaction) override {
+    RETURN_IF_ERROR(before_(transaction));
+    return store_.transact(transaction);
+  }
+  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override { return store_.grant_lease(ttl); }
+  Result<bool> renew_lease(LeaseId lease) override { return store_.renew_lease(lease); }
+  Status revoke_lease(LeaseId lease) override { return store_.revoke_lease(lease); }
+
+ private:
+  Store& store_;
+  const std::function<Status(const Transaction&)> before_;
+};
+
+class RollWithARunner : public testing::Test {
+ protected:
+  RollWithARunner() {
+    must(start_roll(client_, must(make_roll("r-1", {}, {{"a", {}}}, unix_ms()))));
+    must(change_roll(client_, "r-1", [](api::Roll& roll) {
+      take_over(roll, "the first");
+      return ok();
+    }));
+  }
+
+  // Whether it does so at its first sight of the roll without its runner's lease.
+  bool standby_takes_over(bool meets_outage) {
+    std::atomic<bool> leaving = false;
+    int looks = 0;
+    Way way(*store_, [&](const Transaction&) {
+      if (++looks == 1 && meets_outage) return error(Code::kUnavailable, "etcd did not answer");
+      leaving = looks > 1;
+      return ok();
+    });
+    return must(stand_by(way, "r-1", leaving, RollLog([](const std::string&) {}))) != nullptr;
+  }
+
+  const std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>();
+  const Client client_{store_, nullptr};
+};
+
+TEST_F(RollWithARunner, IsTakenOverAtOnceIfThatHasGone) {
+  EXPECT_TRUE(standby_takes_over(/*meets_outage=*/false));
+}
+
+TEST_F(RollWithARunner, IsNotTakenOverForALeaseThatLapsedInAnOutage) {
+  EXPECT_FALSE(standby_takes_over(/*meets_outage=*/true));
+}
+
+TEST_F(RollWithARunner, IsNotTakenOverAtFirstSightDuringAHook) {
+  must(change_roll(client_, "r-1", [](api::Roll& roll) {
+    roll.mutable_hosts(0)->set_step(RollHost::SERVICING);
+    return ok();
+  }));
+  EXPECT_FALSE(standby_takes_over(/*meets_outage=*/false));
+}
+
+TEST_F(RollWithARunner, IsCancelledByAnOperatorWhomThatAlwaysOvertakes) {
+  const auto runner_writes = [&] {
+    const StoredRoll stored = must(read_roll(*store_, "r-1"));
+    api::Roll next = stored.roll;
+    next.set_advances(next.advances() + 1);
+    return must(write_roll(client_, stored, next)).has_value();
+  };
+  const auto far = std::make_shared<Way>(*store_, [&](const Transaction&) {
+    runner_writes();
+    return ok();
+  });
+  must(change_roll(Client(far, nullptr), "r-1",
+                   [](api::Roll& roll) { return cancel_roll(roll, "ada"); }));
+  EXPECT_EQ(must(read_roll_head(*store_, "r-1")).state(), api::Roll::CANCELLING);
+  EXPECT_TRUE(runner_writes());
+}
+
+TEST(RollLog, KeepsTheLatestLinesForAReaderWhoHasStopped) {
+  std::promise<void> reading_again;
+  std::vector<std::string> lines;
+  const size_t written = 2 * RollLog::kMostBytesUnread / 4096;
+  {
+    const RollLog log([&, ready = reading_again.get_future().share()](const std::string& line) {
+      ready.wait();
+      lines.push_back(line);
+    });
+    for (size_t i = 0; i < written; ++i) log.quote_hook("a", std::string(4096, 'x'));
+    log.say("a", "done");
+    reading_again.set_value();
+  }
+  EXPECT_LT(lines.size(), written);
+  EXPECT_THAT(lines, testing::Contains(testing::HasSubstr("lines are left out")));
+  EXPECT_THAT(lines.back(), testing::EndsWith("a: done"));
 }
 
 }  // namespace

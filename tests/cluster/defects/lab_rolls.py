@@ -1,10 +1,7 @@
 """For drains and rolls: a site of small hosts, which are named by single letters."""
 
 import os
-import re
 import shutil
-import socket
-import threading
 from time import sleep
 
 from lab import Lab, wait
@@ -130,47 +127,6 @@ class Site(Lab):
         if wipe:
             shutil.rmtree(self.dir / host)
         self.power_on(host)
-
-
-class SlowReplies:
-    """A way to etcd whose replies stand still, from the moment when a request with certain bytes
-    passes."""
-
-    def __init__(self, lab, at, then_breaks=False):
-        self.then_breaks = (
-            then_breaks  # The connection ends in place of the reply that was held up.
-        )
-        self.etcd, self.at, self.struck, self.open = (
-            (lab.ip["ctl"], 2379),
-            re.compile(at, re.S),
-            threading.Event(),
-            threading.Event(),
-        )
-        self.open.set()
-        self.listener = socket.create_server((lab.ip["ctl"], 0))
-        self.url = lab.url.rsplit(":", 1)[0] + ":%d" % self.listener.getsockname()[1]
-        threading.Thread(target=self.accept, daemon=True).start()
-
-    def accept(self):
-        while True:
-            client, server = self.listener.accept()[0], socket.create_connection(self.etcd)
-            for ends in ((client, server, True), (server, client, False)):
-                ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self.carry, args=ends, daemon=True).start()
-
-    def carry(self, source, sink, requests):
-        try:
-            while data := source.recv(1 << 16):
-                if requests and not self.struck.is_set() and self.at.search(data):
-                    self.open.clear()
-                    self.struck.set()
-                if not requests:
-                    if not self.open.is_set() and self.open.wait() and self.then_breaks:
-                        break
-                sink.sendall(data)
-            sink.shutdown(socket.SHUT_WR)
-        except OSError:
-            pass
 
 
 def steps_of(roll):

@@ -99,9 +99,12 @@ Bindings bindings_among(Bindings bindings, const VmNames& vms) {
 Status forget_lost(const Client& client, const std::string& source,
                    api::StartMigrationRequest& request) {
   if (!request.drain() || request.vms().empty()) return ok();
-  ASSIGN_OR_RETURN(std::vector<records::Vm> staying, client.registry().vms_on(source));
-  std::erase_if(staying, [&](const records::Vm& vm) { return moves(request, vm.name()); });
-  ASSIGN_OR_RETURN(const VmNames lost, names_of_lost(client, staying));
+  ASSIGN_OR_RETURN(const std::vector<Sighting> staying,
+                   look_for_names(client, {request.vms().begin(), request.vms().end()}));
+  VmNames lost;
+  for (const Sighting& each : staying) {
+    if (each.vm.state() == api::Vm::LOST && each.vm.host() == source) lost.insert(each.vm.name());
+  }
   auto& names = *request.mutable_vms();
   names.erase(std::remove_if(names.begin(), names.end(),
                              [&](const std::string& vm) { return lost.contains(vm); }),

@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "agent/daemon/log.h"
 #include "base/signals.h"
 #include "cli/command.h"
@@ -126,9 +128,8 @@ Result<Report> status(const Program& program, const Client& client) {
                 takes_writes ? Exit::kDone : Exit::kFailed};
 }
 
-Result<member::Saved> save_from_cluster(const Program& program, const std::filesystem::path& file) {
-  ASSIGN_OR_RETURN(const Client client, program.connect());
-  ASSIGN_OR_RETURN(const std::vector<View> views, survey(program, client));
+Result<member::Saved> save_from_any(const std::vector<View>& views, const Client& client,
+                                    const std::filesystem::path& file) {
   Result<member::Saved> saved = error(
       Code::kUnavailable,
       "no member of etcd works; see `caravan etcd status`, or give a stopped member's --data-dir");
@@ -141,6 +142,23 @@ Result<member::Saved> save_from_cluster(const Program& program, const std::files
     });
   }
   return saved;
+}
+
+// A member that has no leader may be electing one, and so may the peers of one that has just
+// failed.
+Result<member::Saved> save_from_cluster(const Program& program, const std::filesystem::path& file) {
+  constexpr Duration kLongestElection = 15s;
+  ASSIGN_OR_RETURN(const Client client, program.connect());
+  const auto may_elect = [](const View& view) {
+    return view.state() == View::NO_LEADER || view.state() == View::WORKING;
+  };
+  for (const Instant began = Clock::now();; std::this_thread::sleep_for(200ms)) {
+    ASSIGN_OR_RETURN(const std::vector<View> views, survey(program, client));
+    Result<member::Saved> saved = save_from_any(views, client, file);
+    if (!absl::IsUnavailable(saved.status()) || std::ranges::none_of(views, may_elect) ||
+        Clock::now() - began > kLongestElection)
+      return saved;
+  }
 }
 
 Result<member::Saved> save_from_folder(const MemberFlags& flags) {

@@ -86,8 +86,9 @@ std::string quarantine_of(const Migration& status) {
 // Empty if there are none.
 std::string missing_of(const Migration& status) {
   if (status.missing_vms().empty()) return "";
-  return fmt::format("{} has said that it does not have {}; see `caravan vm list`",
-                     status.destination(), absl::StrJoin(status.missing_vms(), ", "));
+  return fmt::format("Neither {} nor {} is known to have {}; see `caravan vm list`",
+                     status.source(), status.destination(),
+                     absl::StrJoin(status.missing_vms(), ", "));
 }
 
 // Empty if there are none.
@@ -146,7 +147,8 @@ std::string format_fit(const Migration& status) {
 }
 
 std::string format_abort(const Migration& status) {
-  const bool certain = status.resolved_vms().empty() && status.quarantined_vms().empty();
+  const bool certain = status.resolved_vms().empty() && status.quarantined_vms().empty() &&
+                       status.missing_vms().empty();
   const std::string whereabouts =
       status.committed_vms().empty()
           ? certain ? "No VM has left " + status.source()

@@ -93,10 +93,11 @@ class Call {
       case Request::kOwnVms:
         return give(registry_.vms_on(host));
       case Request::kLocate: {
+        const std::vector<records::Vm> vms = vector_of(request.locate().vms());
         // First, since a host has its VMs recorded before it ceases to be awaited.
-        ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(store_, host));
-        add(!hearing.recovering);
-        return give(registry_.locate(vector_of(request.locate().vms())));
+        ASSIGN_OR_RETURN(const bool complete, have_all_spoken(vms.empty() ? host : vms[0].host()));
+        add(complete);
+        return give(registry_.locate(vms));
       }
       case Request::kPrevailing:
         return give(prevailing(store_, vector_of(request.prevailing().vms())));
@@ -223,6 +224,15 @@ class Call {
   template <typename Item>
   void add(const std::vector<Item>& items) {
     for (const Item& item : items) add(item);
+  }
+
+  // One that has only been given up may return with its VMs, unless it has been deleted too.
+  Result<bool> have_all_spoken(const std::string& including) {
+    const std::string& host = check_name("host", including).ok() ? including : self_.host;
+    ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(store_, host));
+    if (hearing.recovering || !hearing.given_up) return !hearing.recovering;
+    ASSIGN_OR_RETURN(const Snapshot found, store_.read({KeyRange::only(keys::host_record(host))}));
+    return found.entries.empty();
   }
 
   Registry registry_;

@@ -72,7 +72,8 @@ class HostRegistry {
   Result<std::vector<records::Vm>> locate(Vms vms);
   struct Located {
     std::vector<records::Vm> vms;
-    bool complete = false;  // No host is awaited, which might have one of them.
+    // No host is awaited, and the one that the first VM names has reported or been deleted.
+    bool complete = false;
   };
   Result<Located> locate_after_loss(Vms vms);
   Result<std::vector<std::string>> prevailing(Vms peers_copies);  // See inventory.h.

@@ -120,3 +120,16 @@ def test_a_forced_deletion_says_that_the_vm_of_a_silent_host_may_still_run(clust
     create(cluster, "vm", "a")
     a.kill_agent(signal.SIGTERM)
     assert cluster.cli("vm", "delete", "vm", "--force").get("may_still_run") == ["vm"]
+
+
+def test_a_report_does_not_call_a_vm_resolved_that_has_died_in_quarantine(cluster, hosts, vm):
+    a, b = hosts
+    id = drain_until(cluster, "confirmed")
+    reboot(b)
+    cluster.wait_for_migration(id, lambda s: s["state"] == "committed" and s["quarantined_vms"])
+    wait_until(lambda: value_of(cluster, f"migrations/{id}/ending"), "the end to be on record")
+    reboot(a)
+    wait_until(lambda: value_of(cluster, f"migrations/{id}/final"), "the record to close")
+    status = cluster.migration(id)
+    assert (status["resolved_vms"], status["missing_vms"]) == ([], [vm])
+    assert cluster.vms()[vm]["state"] == "lost"

@@ -50,6 +50,16 @@ def test_a_creation_ends_when_its_file_hangs_and_not_when_the_disk_is_slow(clust
         assert hung.exit_code() == FAILED and "its disk hangs" in hung.log(), hung.log()
 
 
+def test_a_creation_ends_as_soon_when_the_sync_of_a_large_file_hangs(cluster, tmp_path):
+    a, b = cluster.add_hosts("a", "b")
+    (tmp_path / "image").write_bytes(os.urandom(32 * MIB))
+    cluster.cli("template", "create", "t", "--host", "b", "--from", tmp_path / "image")
+    draft = draft_of(a.state_dir / "templates" / file_of(b, "t").name)
+    with Delay("fsync", "1000s", path=draft).within(a.pid, tmp_path / "trace"):
+        code, log = run_to_end(cluster, "vm", "create", "vm", "--host", "a", "--template", "t")
+    assert code == FAILED and "its disk hangs" in log, log
+
+
 @pytest.fixture
 def narrow():
     """A function that gives the test's own network a rate, and a queue of some length."""

@@ -4,6 +4,7 @@ import os
 import re
 
 from harness import BAD_INPUT, FAILED, wait_until
+from harness.members import Members
 from harness.watched_members import WatchedMembers, copy_disk, put, swap_disk
 
 BLOCK = 4096
@@ -72,6 +73,14 @@ def test_a_snapshot_comes_from_a_member_that_agrees_with_the_others(make_cluster
     overwrite(database_with(cluster.etcd.members["one"], b"/victim"), b"/victim", b"/vandal")
     saved = cluster.snapshot().read_bytes()
     assert b"/victim" in saved and b"/vandal" not in saved
+
+
+def test_a_snapshot_waits_for_an_election(make_cluster):
+    cluster = make_cluster(make_etcd=Members)
+    cluster.etcd.members[
+        wait_until(lambda: cluster.cli("etcd", "status")["leader"], "a leader")
+    ].kill()
+    assert cluster.cli("etcd", "snapshot", cluster.directory / "saved")["bytes"] > 0
 
 
 def test_a_snapshot_replaces_no_other_file_and_no_link(cluster, tmp_path):

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
+#include <utility>
 
 #include "base/file.h"
 
@@ -14,6 +16,8 @@ namespace fs = std::filesystem;
 
 // A file is written under its name and this, and renamed once it is whole.
 constexpr const char* kDraft = "~draft";
+// A sync shows no progress until it ends, so each has only this much to write.
+constexpr uint64_t kSliceBytes = 4 << 20;
 
 Result<std::vector<std::string>> files_in(const fs::path& folder) {
   std::vector<std::string> files;
@@ -52,17 +56,19 @@ class NativeFolder::Call {
     constexpr Duration kPatience = 30s;
     constexpr Duration kSlowestByte = 8us;  // 125 kB/s.
     const MutexLock lock(folder_.mutex_);
+    bytes_ = bytes;
     folder_.calls_due_.erase(this);
-    Instant due = Clock::now() + kPatience;
     // It may have to wait for those that are under way.
-    for (const auto& [other, its_due] : folder_.calls_due_) due = std::max(due, its_due);
-    folder_.calls_due_[this] = due + kSlowestByte * static_cast<int64_t>(bytes);
+    for (const auto& [other, its_due] : folder_.calls_due_) bytes += other->bytes_;
+    folder_.calls_due_[this] =
+        Clock::now() + kPatience + kSlowestByte * static_cast<int64_t>(bytes);
   }
   const std::string& file() const { return file_; }
 
  private:
   NativeFolder& folder_;
   const std::string file_;
+  uint64_t bytes_ = 0;  // Of its present step. The folder's mutex guards it.
 };
 
 std::vector<std::string> NativeFolder::hung() const {
@@ -89,17 +95,22 @@ Status NativeFolder::make_durably(Call& call) const {
 Status NativeFolder::write_and_sync(const fs::path& path, uint64_t size,
                                     std::span<const Extent> extents, Call& call) {
   ASSIGN_OR_RETURN(const Fd file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
+  uint64_t unsynced = 0;
   for (auto [offset, bytes] : extents) {
     while (!bytes.empty()) {
-      call.next_step(bytes.size());
-      const ssize_t count =
-          ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      const size_t most = std::min<uint64_t>(bytes.size(), kSliceBytes - unsynced);
+      call.next_step(most);
+      const ssize_t count = ::pwrite(file.get(), bytes.data(), most, static_cast<off_t>(offset));
       if (count <= 0) return os_error("cannot write {}", path.string());
       offset += count;
       bytes = bytes.subspan(count);
+      unsynced += count;
+      if (unsynced < kSliceBytes) continue;
+      call.next_step(std::exchange(unsynced, 0));
+      if (::fdatasync(file.get()) != 0) return os_error("cannot write {}", path.string());
     }
   }
-  call.next_step(size);
+  call.next_step(unsynced);
   if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0 || ::fsync(file.get()) != 0)
     return os_error("cannot write {}", path.string());
   ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // The host has these bytes already.

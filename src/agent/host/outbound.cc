@@ -228,7 +228,8 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Depart
 
 void Outbound::report_forgotten() {
   owes_word_ = false;
-  const std::vector<records::Vm> group(record_.vms().begin(), record_.vms().end());
+  std::vector<records::Vm> group(record_.vms().begin(), record_.vms().end());
+  for (records::Vm& vm : group) vm.set_host(record_.status().destination());
   Result<HostRegistry::Located> located;
   host_.lock.unlocked([&] { located = host_.registry.locate_after_loss(group); });
   board_.post(

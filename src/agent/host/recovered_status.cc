@@ -119,10 +119,12 @@ Recovered recover_status(Host& host, const records::Migration& record,
     if (entry->ending) {
       if (account.state == api::Migration::REFUSED) status.set_reason(entry->ending->reason());
       // It has ended before. Only the destination's word makes good a VM that was in quarantine.
+      // If that says that it lacks the VM, a copy that has gone unrevived has taken the VM with it.
       for (const std::string& vm : entry->ending->committed_vms()) {
+        const bool revived = among(entry->record.status().resolved_vms(), vm);
         if (among(entry->ending->resolved_vms(), vm) ||
             (among(entry->ending->quarantined_vms(), vm) && !among(status.quarantined_vms(), vm) &&
-             (among(account.unconfirmed, vm) || among(account.at_risk, vm))))
+             (among(account.unconfirmed, vm) || (among(account.at_risk, vm) && revived))))
           status.add_resolved_vms(vm);
       }
     } else {

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "control/client/parallel.h"
 #include "control/client/short_ids.h"
+#include "control/client/sightings.h"
 #include "control/client/unsettled.h"
 #include "registry/keys.h"
 
@@ -131,11 +132,23 @@ api::Migration with_quarantine_checked(const Client& client, api::Migration stat
   const Result<AgentClient> source = client.agent(status.source());
   const Result<AgentClient::Vms> copies = source.ok() ? source->list_vms(names) : source.status();
   if (!copies.ok()) return status;
+  AgentClient::Names gone = names;
+  std::erase_if(gone, [&](const std::string& name) {
+    const auto copy = std::ranges::find(*copies, name, &api::Vm::name);
+    return copy != copies->end() && copy->state() == api::Vm::UNKNOWN;
+  });
+  // A copy may also have died, so its VM counts as resolved only if some host has it.
+  const Result<std::vector<Sighting>> sightings = look_for_names(client, gone);
+  const auto is_alive = [&](const std::string& name) {
+    return sightings.ok() && std::ranges::any_of(*sightings, [&](const Sighting& each) {
+             return each.vm.name() == name && each.owner == Sighting::Owner::kKnowsIt;
+           });
+  };
   status.clear_quarantined_vms();
   for (const std::string& name : names) {
-    const auto copy = std::ranges::find(*copies, name, &api::Vm::name);
-    const bool kept = copy != copies->end() && copy->state() == api::Vm::UNKNOWN;
-    *(kept ? status.add_quarantined_vms() : status.add_resolved_vms()) = name;
+    *(std::ranges::count(gone, name) == 0 ? status.add_quarantined_vms()
+      : is_alive(name)                    ? status.add_resolved_vms()
+                                          : status.add_missing_vms()) = name;
   }
   return status;
 }

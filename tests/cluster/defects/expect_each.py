@@ -18,7 +18,6 @@ INTERPRETERS = {".py": [sys.executable, "-B"], ".sh": ["bash"]}
 TIMED = {
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",
-    "snapshot-fails-while-a-leader-is-elected",
 }
 
 

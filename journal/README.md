@@ -94,6 +94,7 @@ so each file also names a test that is.
 | [reading-the-manuals.md](reading-the-manuals.md) | The code against the documents of what it relies on |
 | [races-in-fault-tests.md](races-in-fault-tests.md), [races-in-command-tests.md](races-in-command-tests.md) | The races of the tests on real processes |
 | [orders.md](orders.md) | How an operator's order acts at most once, and never after a later one |
+| [a-roll-knows-its-migrations.md](a-roll-knows-its-migrations.md) | How a roll and a command share one drain, and how a start that is late is stopped |
 | [order-of-writes.md](order-of-writes.md) | One rule for every place where a client's write can wait |
 | [clients-stay-on-the-source.md](clients-stay-on-the-source.md) | Why a lent VM's requests are forwarded, and what becomes of them at the commit |
 | [switching-off.md](switching-off.md) | Who may say that a host can be switched off |

@@ -18,7 +18,7 @@ The same layer refuses a write that has no condition, and adds the doubt to ever
 
 A deletion of VMs has no receipt. It names their uids, so a second run is harmless, and an independent check showed that a full etcd would otherwise refuse it (`test_vms_can_be_deleted_though_etcd_has_no_room_for_a_receipt`).
 
-Nothing repeats a call to an agent, but one can arrive after its caller has given up, and just ahead of its cancellation. A deadline does not help, since it counts from the arrival, and no two clocks need agree. So an agent numbers its orders (`security/order_numbers.h`), and refuses one that was sent before the last for the same name. A caller who still waits repeats it with the new number, which costs most such orders a second round trip. The start of a migration has no number, since the orders that could contradict it go to the registry. A drain whose start has no answer exits with code 5.
+Nothing repeats a call to an agent, but one can arrive after its caller has given up, and just ahead of its cancellation. A deadline does not help, since it counts from the arrival, and no two clocks need agree. So an agent numbers its orders (`security/order_numbers.h`), and refuses one that was sent before the last for the same name. A caller who still waits repeats it with the new number, which costs most such orders a second round trip. The start of a migration has no number, since the orders that could contradict it go to the registry. A start that has no answer is [forestalled](bug-late-start-of-a-migration.md) there.
 
 Hosts' calls need no receipts. They say what is so, and each that can be overtaken has a fence (`registry/grounds.h`).
 

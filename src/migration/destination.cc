@@ -354,8 +354,8 @@ void Destination::carry_out(RollBack roll_back) {
 
 void Destination::carry_out(Kill kill) {
   Vm& vm = *group()[kill.guest];
-  spdlog::warn("migration={} VM {} shows no life, and is left to {}", id_, vm.name(),
-               terms().source);
+  spdlog::warn("migration={} VM {} is left to {}, since a VM of its commit shows no life", id_,
+               vm.name(), terms().source);
   vm.execution().kill();
   if (!vm.runnable()) tell(Died{kill.guest});
 }

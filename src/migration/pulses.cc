@@ -36,11 +36,15 @@ void Pulses::tick() {
 
 Status Pulses::hear(const wire::Heartbeat& heartbeat) {
   const Instant answered_at = destination_.now() - destination_.unanswered_for();
-  for (const uint32_t index : heartbeat.silent_guests_held()) {
+  std::set<GuestIndex> held;
+  for (const uint32_t index : heartbeat.guests_held()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(index));
+    held.insert(guest);
+  }
+  for (const GuestIndex guest : held) {
     if (!silent_.contains(guest) || group_[guest]->execution().has_shown_life()) continue;
-    destination_.tell(
-        Held{guest, answered_at + destination_.lease(), borrower_.pulse(guest).silent_for()});
+    destination_.tell(Held{Guests(held.begin(), held.end()), answered_at + destination_.lease(),
+                           guest, borrower_.pulse(guest).silent_for()});
   }
   return ok();
 }

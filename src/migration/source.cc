@@ -191,8 +191,8 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   if (stalled()) tell(Stalled{});
   note_waits();
   forwarder_.tick();
-  for (const GuestIndex guest : silent_guests_held(protocol_, look()))
-    heartbeat.add_silent_guests_held(raw(guest));
+  for (const GuestIndex guest : guests_held(protocol_, look()))
+    heartbeat.add_guests_held(raw(guest));
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());

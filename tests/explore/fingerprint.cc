@@ -22,7 +22,7 @@ uint64_t World::fingerprint() const {
   const auto all = [&](const auto&... parts) { (walk(parts, number, deadline), ...); };
   all(write_, still_, source_, destination_, link_, etcd_, acknowledged_, refused_, leave_revoked_,
       died_between_list_and_word_ && faults_ == 1, guest_died_before_takeover_ && faults_ == 1,
-      silent_copy_ended_ && faults_ == 1);
+      ended_for_silence_);
   return mix(hash);
 }
 

@@ -296,13 +296,11 @@ void World::Explorer::stopping(GuestIndex guest) {
     may_happen("the source hears of a silent guest, and answers", [&](World& next) {
       next.step(next.source_, 0, Silent{silent});
       const Party<SourceProtocol>& source = next.source_.parties.front();
-      const Guests held =
-          silent_guests_held(source.protocol, look_at(next.source_.copies, source.members));
+      const Guests held = guests_held(source.protocol, look_at(next.source_.copies, source.members));
       next.step(next.source_, 0, Silent{});
       if (!contains(held, guest)) return;
-      if (next.copy_on(Part::kSource, guest).whole()) next.arriving_ = 0;
-      next.step(next.destination_, 0, Held{guest, kNever, kStuckLimit});
-      if (!next.copy_on(Part::kDestination, guest).killed) return;
+      next.step(next.destination_, 0, Held{held, kNever, guest, kStuckLimit});
+      if (next.copy_on(Part::kDestination, guest).whole()) return;
       // From here on it is like any that has died.
       next.step(next.destination_, 0, Answered{{guest}});
       next.step(next.destination_, 0, Silent{without(silent, {guest})});

@@ -64,12 +64,14 @@ void World::judge_end_of_copy(Part host, GuestIndex guest) {
   }
 }
 
-// The source has said that it has the guest. It may have lost it since, but only by a fault.
+// The source has just said that it has the guest. The stopped copy of a group is the first to end.
 void World::judge_kill(GuestIndex guest) {
   const Copy& copy = copy_on(Part::kDestination, guest);
-  if (copy.standing == Standing::kResident || !copy.stopped)
+  const bool goes_with_group = !ended_for_silence_.empty() && !terms_->commit_each;
+  if (copy.standing == Standing::kResident || !(copy.stopped || goes_with_group))
     violation_ = "the destination kills a guest that runs";
-  if (!arriving_) violation_ = "the destination kills a copy that the source did not have alive";
+  if (!copy_on(Part::kSource, guest).whole())
+    violation_ = "the destination kills a copy that the source did not have alive";
 }
 
 // Before the commit, an `abort` may win, and so end the copies that the destination has.
@@ -150,10 +152,10 @@ const char* World::unsettled() const {
   if (faults_ <= 1 && needs_operator() && !died_between_list_and_word_)
     return "a single fault needs an operator";
   if (!parted() || terms_->commit_each) return nullptr;
-  if (faults_ == 1 && (guest_died_before_takeover_ || silent_copy_ended_))
+  if (faults_ == 1 && guest_died_before_takeover_)
     return "P8: the group is parted by a death that came before the takeover";
   if (std::ranges::none_of(source_.copies, &Copy::killed) &&
-      std::ranges::none_of(destination_.copies, &Copy::killed))
+      std::ranges::count(destination_.copies, true, &Copy::killed) == std::ssize(ended_for_silence_))
     return "P8: the group is parted, though no guest has lost a copy";
   return nullptr;
 }
@@ -162,7 +164,7 @@ std::string World::ending() const {
   const auto any = [&](auto wanted) { return std::ranges::any_of(etcd_.rounds, wanted); };
   if (needs_operator()) return "quarantined";
   if (parted()) return "parted";
-  if (silent_copy_ended_ && faults_ == 1) return "a silent copy ended";
+  if (!ended_for_silence_.empty() && faults_ == 1) return "a silent copy ended";
   if (write_ && write_->fate == Write::Fate::kSentOn) return "a write was sent on";
   const Guests all = terms_->all_guests();
   if (std::ranges::all_of(

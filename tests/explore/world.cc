@@ -241,7 +241,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                  [&](Kill) {
                    judge_kill(guest);
                    copy = {.killed = true};
-                   silent_copy_ended_ = true;
+                   add_to(ended_for_silence_, {guest});
                    report(Died{guest});
                  },
                  [&](Discard) { destroy(); },

@@ -242,11 +242,11 @@ class World {
   // left, or a guest that it had taken over has, and its word had yet to leave.
   bool died_between_list_and_word_ = false;
   bool guest_died_before_takeover_ = false;  // On the destination. The group should go back whole.
-  bool silent_copy_ended_ = false;           // Likewise.
+  Guests ended_for_silence_;  // By the destination, which is no fault.
   bool leave_revoked_ = false;  // A guest has been given back after its round was aborted.
   const char* violation_ = nullptr;
 
-  // The version in the message that is being received. A Held has one if it is true.
+  // The version in the message that is being received.
   std::optional<uint64_t> arriving_;
   // The agent dies once it has carried out this many more effects.
   std::optional<size_t> crash_after_;

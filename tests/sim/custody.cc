@@ -147,10 +147,16 @@ void Custody::check_end(const Holding& holding) {
   const Move::Member& member = move.member(life.spec.name);
   if (member.fate == Move::Fate::kAborted && &host == move.destination) return;
   const Time now = world_.scheduler.now();
-  if (&host == move.destination && member.taken_over_by != &host &&
-      now - holding.copy->ran_at >= 2s - kLeaseSlack && member.held_at &&
-      now - *member.held_at <= kLeaseWait)
-    return world_.chronicle.reach("a silent copy was ended on the source's word");
+  if (&host == move.destination && member.taken_over_by != &host && member.held_at &&
+      now - *member.held_at <= kLeaseWait) {
+    if (now - holding.copy->ran_at >= 2s - kLeaseSlack) {
+      silent_copy_ended_at_[&move] = now;
+      return world_.chronicle.reach("a silent copy was ended on the source's word");
+    }
+    const auto silent = silent_copy_ended_at_.find(&move);
+    if (!move.options.commit_each() && silent != silent_copy_ended_at_.end() && silent->second == now)
+      return;  // With the rest of its group.
+  }
   if (world_.etcd.restored()) {
     if (member.taken_over_by == &move.other_end(host) ||
         member.vouched_for_by.contains(move.other_end(host).name()) ||
@@ -221,7 +227,7 @@ void Custody::read_words(Move& move, const Etcd::Caller& caller) {
 }
 
 void Custody::sent(const Crossing& crossing) {
-  for (const uint32_t guest : crossing.header.heartbeat().silent_guests_held()) {
+  for (const uint32_t guest : crossing.header.heartbeat().guests_held()) {
     Move& move = world_.oracle.move(crossing.migration);
     Move::Member& member = move.members.at(guest);
     const Time now = world_.scheduler.now();
@@ -235,7 +241,7 @@ void Custody::sent(const Crossing& crossing) {
 }
 
 void Custody::delivered(const Crossing& crossing) {
-  for (const uint32_t guest : crossing.header.heartbeat().silent_guests_held()) {
+  for (const uint32_t guest : crossing.header.heartbeat().guests_held()) {
     Move::Member& member = world_.oracle.move(crossing.migration).members.at(guest);
     if (const auto said = member.held_in.extract(crossing.header.SerializeAsString()))
       member.held_at = said.mapped();

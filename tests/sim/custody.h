@@ -52,6 +52,7 @@ class Custody final : Tap {
 
   World& world_;
   std::map<std::string, std::list<Holding*>> kept_;  // By host.
+  std::map<const Move*, Time> silent_copy_ended_at_;
 };
 
 }  // namespace caravan::sim

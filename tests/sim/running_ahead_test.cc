@@ -1,8 +1,6 @@
 // A guest's process dies on the destination after leave, while etcd is away. No other copy can
 // ever run, so the source runs its own before the round is settled.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/formats.h"
 #include "sim/stage.h"
 
@@ -303,24 +301,38 @@ TEST_F(RunningAhead, NorIsAStoppedProcessTakenOverAtAReset) {
   expect_all_at_home();
 }
 
-TEST_F(RunningAhead, ButTheOthersRunInTimeIfTheSourcesAgentHasDied) {
+TEST_F(RunningAhead, TheOthersRunInTimeIfTheSourcesAgentHasDied) {
   ASSERT_NO_FATAL_FAILURE(end_a_stopped_copy());
   source.kill_agent();
-  EXPECT_TRUE(live_on(destination, {vms[1]}, kSilenceLimit + 500ms));
+  EXPECT_TRUE(copy(vms[1], source).may_execute());
+  world.scheduler.sleep(2 * kSilenceLimit);
+  EXPECT_TRUE(copy(vms[1], source).may_execute());
   --etcd_cuts(source);
   source.restart();
+  EXPECT_TRUE(live_on(source, vms, 10s));
 }
 
-// A known defect: see journal/open.md.
 TEST_F(RunningAhead, AStoppedProcessAndAShortCutPartNoGroup) {
   ASSERT_NO_FATAL_FAILURE(end_a_stopped_copy());
   cut_link(1);
   world.scheduler.sleep(2 * kSilenceLimit);
+  for (const std::string& vm : vms) EXPECT_TRUE(write(vm, 1));
   cut_link(0);
-  cut_etcd(0);
-  finish();
-  ASSERT_TRUE(live_on(source, {vms[0]}, 5s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(live_on(source, vms, 5s)), "live_on");
+  expect_all_at_home();
+}
+
+TEST_F(RunningAhead, NorIfTheSourceNeverHearsThatTheCopyWasEnded) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  --etcd_cuts(destination);
+  const std::shared_ptr<Vm> there = destination.agent().hypervisor().find(vms[0]);
+  ASSERT_TRUE(world.await([&] { return !there->runnable(); }, 5s, 100us));
+  cut_link(1);
+  world.scheduler.thaw(stopped);
+  world.scheduler.sleep(2 * kSilenceLimit);
+  cut_link(0);
+  expect_all_at_home();
 }
 
 TEST_F(RunningAhead, AStoppedCopyIsKeptIfTheSourceHasDied) {

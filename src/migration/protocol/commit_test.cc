@@ -346,6 +346,23 @@ TEST(DestinationCommit, Requests) {
   EXPECT_EQ(asks(Checking{kBothKept, kBoth}), "-");
 }
 
+TEST(DestinationCommit, ASilentCopyIsKilledWithItsGroupAndOnlyOnTheSourcesFreshWord) {
+  using namespace destination_commit;
+  const Listing whole{{.kept = {kA, kB}}, {0, {kA, kB}}};
+  const Held both{{kA, kB}, at(10s), kB, 3s};
+  EXPECT_EQ("", failures<State>({
+      {whole, both, "Kill(1), Kill(0), !Overdue(1)"},
+      {whole, Held{{kB}, at(10s), kB, 3s}, "Kill(1), !Overdue(1)"},
+      {Listing{{.kept = {kA, kB}}, {1, {kA, kB}}}, both, "Kill(1), !Overdue(1)"},
+      {whole, Held{{kA}, at(10s), kB, 3s}, ""},
+      {whole, Held{{kA, kB}, at(9s), kB, 3s}, ""},
+      {whole, Held{{kA, kB}, at(10s), kB, 2s}, ""},
+      {whole, both, "", {}, {kB}},
+      {Listing{{.kept = {kA}}, {2, {kA}}}, both, ""},
+      {Open{}, both, ""},
+  }));
+}
+
 // clang-format on
 
 }  // namespace

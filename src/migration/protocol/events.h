@@ -141,8 +141,8 @@ struct Died { GuestIndex guest; };
 // Heartbeats tell the source.
 struct Silent { Guests guests; };
 struct Answered { Guests guests; };        // Each has shown life since its last Call.
-// The source has said that it has this silent guest alive, which is fresh news until then.
-struct Held { GuestIndex guest; Instant until; Duration silent_for; };
+// The source has said that it has these alive, which is fresh news until then. One is `silent` here.
+struct Held { Guests guests; Instant until; GuestIndex silent; Duration silent_for; };
 struct PeerRegistry { bool away; };        // As the destination's heartbeats say.
 // On a short path, a guest has no loan, and for a whole lease nothing has brought its leave nearer.
 struct Stalled {};

@@ -360,18 +360,6 @@ Next on(const S& state, const E&, GuestIndex guest, Turn& turn) {
   return kStay;
 }
 
-// A copy that is only stopped might yet be taken over, so the source cannot run its own until etcd
-// has spoken. If that takes too long, the source's fresh word that it has the guest lets this one
-// be ended. It has then died, as any may at any moment.
-Next on(const Borrowed& state, Held held, GuestIndex guest, Turn& turn) {
-  if (!state.has_leave || turn.now > held.until || held.silent_for <= kRegistryWait ||
-      turn.look(guest) != Holding::kRunnable)
-    return kStay;
-  turn.order(Kill{guest});
-  turn.raise(Overdue{guest});
-  return kStay;
-}
-
 Next on(Arriving, Tick, GuestIndex guest, Turn& turn) {
   put_off_expiry(guest, turn);
   return kStay;

@@ -273,19 +273,6 @@ TEST(SourceLoan, AGuestThatIsSilentThereIsNotLent) {
   }));
 }
 
-TEST(DestinationLoan, ASilentCopyIsKilledOnlyOnTheSourcesFreshWord) {
-  using namespace destination_loan;
-  const Borrowed with_leave{.has_leave = true};
-  EXPECT_EQ("", failures<State>({
-      {with_leave, Held{kA, at(10s), 3s}, "Kill(0), !Overdue(0)"},
-      {with_leave, Held{kA, at(9s), 3s}, ""},
-      {with_leave, Held{kA, at(10s), 2s}, ""},
-      {with_leave, Held{kA, at(10s), 3s}, "", {}, {kA}},
-      {Borrowed{}, Held{kA, at(10s), 3s}, ""},
-      {Resident{}, Held{kA, at(10s), 3s}, ""},
-  }));
-}
-
 // clang-format on
 
 }  // namespace

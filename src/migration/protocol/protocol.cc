@@ -117,13 +117,15 @@ Readiness readiness_for_handover(const SourceProtocol& source, Instant now) {
   return just_seen ? Readiness::kForAny : Readiness::kForLoans;
 }
 
-Guests silent_guests_held(const SourceProtocol& source, Look look) {
-  Guests held = source.state().facts.signs.silent;
-  std::erase_if(held, [&](GuestIndex guest) {
-    const auto* const lent = std::get_if<source_loan::Lent>(&source.loan(guest));
-    return lent == nullptr || !lent->has_leave;
-  });
-  return runnable(std::move(held), look);
+Guests guests_held(const SourceProtocol& source, Look look) {
+  const Guests& silent = source.state().facts.signs.silent;
+  if (silent.empty()) return {};
+  Guests held;
+  for (uint32_t guest = 0; guest < source.state().loans.size(); ++guest) {
+    const auto* const lent = std::get_if<source_loan::Lent>(&source.loan(GuestIndex{guest}));
+    if (lent != nullptr && lent->has_leave) held.push_back(GuestIndex{guest});
+  }
+  return among(silent, held).empty() ? Guests{} : runnable(std::move(held), look);
 }
 
 std::optional<Abort> last_word_of(const DestinationProtocol& destination) {

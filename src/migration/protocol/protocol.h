@@ -76,9 +76,9 @@ using DestinationProtocol =
 enum class Readiness { kNone, kOnlyForLoans, kForLoans, kForAny };
 Readiness readiness_for_handover(const SourceProtocol& source, Instant now);
 
-// What the source says in each heartbeat: it has these alive, so the destination may end its
-// copies, which have leave and show no life.
-Guests silent_guests_held(const SourceProtocol& source, Look look);
+// What the source says in each heartbeat while a guest that has leave shows no life: it has these
+// of that round alive, so the destination may end its copies.
+Guests guests_held(const SourceProtocol& source, Look look);
 
 // What a destination that has aborted says to a source that dials again. Only the one that took the
 // offer may say it.

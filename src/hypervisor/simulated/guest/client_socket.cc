@@ -23,6 +23,8 @@ namespace caravan {
 namespace {
 
 constexpr size_t kReadBytes = 16 * kKiB;
+// So much leaves a client at once. More may have to wait for our acknowledgements.
+constexpr size_t kFirstFlightBytes = 8 * kKiB;
 
 void set_option(const Fd& socket, int level, int option, int value) {
   ::setsockopt(socket.get(), level, option, &value, sizeof(value));
@@ -92,6 +94,7 @@ void ClientSocket::receive(Instant now) {
 }
 
 void ClientSocket::look_for_receipts(Instant now) {
+  look_for_confirmation();
   if (jam_) look(now);
   // A full socket says that it has room only once a third of it has gone.
   if (!writable_ && (jam_ || hung_up_)) {
@@ -123,6 +126,8 @@ void ClientSocket::look(Instant now) {
   if (jam_ && !jam_is_over(now)) return;
   jam_.reset();
   const size_t unread = hung_up_ || is_full() ? count(SIOCINQ) : 0;
+  if (hung_up_ || unread > 0) doubt_arrival(received_ + unread - received_at_look_);
+  received_at_look_ = received_;
   if (hung_up_) {
     std::string rest(unread, '\0');
     if (unread > 0) rest.resize(std::max<ssize_t>(read(rest.data(), unread, MSG_PEEK), 0));
@@ -158,6 +163,20 @@ bool ClientSocket::jam_is_over(Instant now) {
   // Those bytes held no request, so there is nothing for the client to acknowledge.
   return jam_->unread == 0 && queued == 0 && connection_.request() == nullptr &&
          connection_.unsent_bytes() == 0;
+}
+
+void ClientSocket::doubt_arrival(size_t fresh_bytes) {
+  if (fresh_bytes <= kFirstFlightBytes) return;
+  look_for_confirmation();
+  connection_.presume();
+  sent_at_doubt_ = sent_;
+}
+
+void ClientSocket::look_for_confirmation() {
+  if (!sent_at_doubt_ || sent_ == *sent_at_doubt_ || sent_ - count(SIOCOUTQ) <= *sent_at_doubt_)
+    return;
+  sent_at_doubt_.reset();
+  connection_.confirm();
 }
 
 Instant ClientSocket::last_arrival() const {

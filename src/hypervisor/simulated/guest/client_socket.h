@@ -31,7 +31,9 @@ class ClientSocket {
   bool send();                          // Returns whether the guest may have more to do.
 
   bool can_receive() const;
-  bool awaits_receipt() const { return jam_ && !jam_->deaf && jam_->acknowledged < sent_; }
+  bool awaits_receipt() const {
+    return (jam_ && !jam_->deaf && jam_->acknowledged < sent_) || connection_.awaits_confirmation();
+  }
   bool finished() const { return connection_.finished(); }
 
  private:
@@ -54,6 +56,8 @@ class ClientSocket {
 
   void look(Instant now);
   bool jam_is_over(Instant now);
+  void doubt_arrival(size_t fresh_bytes);
+  void look_for_confirmation();
   Instant last_arrival() const;
   ssize_t read(char* buffer, size_t bytes, int flags);
   size_t count(unsigned long queue) const;
@@ -68,6 +72,8 @@ class ClientSocket {
   bool hung_up_ = false;  // The end of its input is somewhere in the socket.
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
+  uint64_t received_at_look_ = 0;
+  std::optional<uint64_t> sent_at_doubt_;
   size_t queued_ = 0;  // To be sent, when that was last looked at.
   Duration stamp_{};   // The wall clock's, of the last bytes that were read or peeked at.
   std::optional<Jam> jam_;

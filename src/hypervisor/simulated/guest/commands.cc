@@ -88,9 +88,14 @@ ReplyOrFault set(Words words, Mmu& memory) {
   return write_range(memory, words[1], 0, padded, {kOk});
 }
 
-ReplyOrFault set_range(Words words, Mmu& memory) {
+std::optional<size_t> offset_of_range(Words words) {
   const std::optional<size_t> offset = parse_number<size_t>(words[2]);
-  if (!offset || *offset > kPageBytes - words[3].size()) {
+  return offset && *offset <= kPageBytes - words[3].size() ? offset : std::nullopt;
+}
+
+ReplyOrFault set_range(Words words, Mmu& memory) {
+  const std::optional<size_t> offset = offset_of_range(words);
+  if (!offset) {
     return refusal("offset '{}' is out of range: {} bytes fit a page at 0 to {}",
                    printable(words[2]), words[3].size(), kPageBytes - words[3].size());
   }
@@ -230,6 +235,12 @@ std::optional<uint32_t> page_written_by(const Request& request) {
   if (!has_key(request) || command_of(request)->key_access != "write") return std::nullopt;
   const std::optional<uint32_t> page = parse_number<uint32_t>(request.words[1]);
   return page && *page < kClientPages ? page : std::nullopt;
+}
+
+char first_byte_of_reply(const Request& write) {
+  if (answer_without_guest(write, {})) return '-';
+  if (command_of(write)->run == set) return kOk[0];
+  return offset_of_range(write.words) ? ':' : '-';
 }
 
 bool has_key(const Request& request) {

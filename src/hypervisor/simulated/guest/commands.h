@@ -34,6 +34,8 @@ std::string to_bytes(const Request& request);
 
 // The client page that it would write to, if any.
 std::optional<uint32_t> page_written_by(const Request& request);
+// How `execute` will begin its reply to such a request.
+char first_byte_of_reply(const Request& write);
 
 bool has_key(const Request& request);
 

@@ -44,6 +44,29 @@ void Connection::back_up(Instant open_at, bool unacknowledged) {
   unacknowledged_ = unacknowledged;
 }
 
+void Connection::flow() {
+  backed_up_ = false;
+  confirm();
+}
+
+void Connection::presume() { presumption_ = {surely_open_until()}; }
+
+void Connection::seek_confirmation() {
+  presumption_->wanted = true;
+  if (presumption_->asked || unsent_bytes_ > 0 || begun_) return;
+  begun_ = first_byte_of_reply(*request_);
+  append(output_, {*begun_});
+  ++unsent_bytes_;
+}
+
+// False if the reply does not begin with what has been sent of it.
+bool Connection::take_begun_from(Reply& reply) {
+  if (!begun_) return true;
+  if (!reply.bytes.starts_with(*std::exchange(begun_, std::nullopt))) return false;
+  reply.bytes.erase(0, 1);
+  return true;
+}
+
 void Connection::parse_input() {
   std::string_view rest = std::string_view(input_).substr(input_parsed_);
   request_ = parser_.parse(rest);
@@ -65,6 +88,7 @@ void Connection::append(std::list<Batch>& batches, std::string bytes) {
 }
 
 void Connection::answer(Reply reply) {
+  if (deferred_.empty() && !take_begun_from(reply)) return abandon();
   sent_on_ |= reply.sends_on;
   unsent_bytes_ += reply.bytes.size();
   append(deferred_.empty() ? output_ : deferred_, std::move(reply.bytes));
@@ -85,6 +109,7 @@ void Connection::settle(std::optional<Reply> reply) {
     unsent_bytes_ -= std::exchange(deferred_bytes_, 0);
     return next_request(/*last=*/true);
   }
+  if (!take_begun_from(*reply)) return abandon();
   sent_on_ |= reply->sends_on;
   deferred_bytes_ -= *deferred_.front().reserved;
   unsent_bytes_ += reply->bytes.size() - *deferred_.front().reserved;
@@ -118,6 +143,7 @@ std::string_view Connection::output() const {
 void Connection::sent(size_t bytes) {
   note_reading();
   unacknowledged_ = true;
+  if (presumption_) presumption_->asked = true;
   unsent_bytes_ -= bytes;
   if (output_.front().bytes.erase(0, bytes).empty()) output_.pop_front();
 }

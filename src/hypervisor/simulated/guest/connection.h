@@ -32,7 +32,12 @@ class Connection {
   // So much is unread that the client may have hung up behind it, at any time after `open_at`. If
   // it has yet to acknowledge some replies, that will tell. This lasts until `flow` or `hang_up`.
   void back_up(Instant open_at, bool unacknowledged);
-  void flow() { backed_up_ = false; }
+  void flow();
+  // Its latest bytes may have been held up on their way, so the next `open_at` is only presumed. It
+  // is confirmed when the client acknowledges any byte that is sent from now on.
+  void presume();
+  void confirm() { presumption_.reset(); }
+  bool awaits_confirmation() const { return presumption_ && presumption_->wanted; }
   void was_open_at(Instant time) { open_until_ = std::max(open_until_, time); }
 
   std::string_view output() const;  // The next bytes that may leave, if any.
@@ -47,7 +52,12 @@ class Connection {
   bool backed_up() const { return backed_up_ && !hung_up_ && !input_ended_; }
   bool in_doubt() const { return hung_up() || backed_up(); }  // Its client may have given up.
   Instant open_until() const { return open_until_; }          // At least.
-  // Whether that may yet grow, if no further request is answered.
+  // The same, without what is only presumed.
+  Instant surely_open_until() const { return presumption_ ? presumption_->since : open_until_; }
+  // Sees to it that the client has something to acknowledge. That may be the first byte of the reply
+  // to request(), and the connection ends if the reply turns out to be another.
+  void seek_confirmation();
+  // Whether open_until() may yet grow, if no further request is answered.
   bool may_prove_open() const {
     return !in_doubt() || (backed_up() && (unacknowledged_ || unsent_bytes_ > 0));
   }
@@ -81,6 +91,13 @@ class Connection {
     std::optional<size_t> reserved;
   };
 
+  struct Presumption {
+    Instant since;
+    bool asked = false;  // Some bytes have been sent meanwhile.
+    bool wanted = false;
+  };
+
+  bool take_begun_from(Reply& reply);
   static void append(std::list<Batch>& batches, std::string bytes);
   void next_request(bool last);
   void parse_input();
@@ -90,6 +107,8 @@ class Connection {
   std::string input_;  // Empty unless there is a request ahead of it.
   size_t input_parsed_ = 0;
   Instant open_until_{};
+  std::optional<Presumption> presumption_;
+  std::optional<char> begun_;  // Of the next reply.
   bool backed_up_ = false;
   bool hung_up_ = false;
   bool input_ended_ = false;

@@ -295,6 +295,7 @@ void Guest::serve_clients(bool lent) {
 bool Guest::keeps_place(const Client& client, size_t unsent_in_all) {
   const Connection& connection = client.connection;
   if (connection.was_sent_on()) return false;
+  if (connection.awaits_confirmation() && has_come(client.doubted_since + kPatience)) return false;
   if (connection.backed_up()) {
     // Should a mere reader write after all, the replies that have yet to leave will prove it open.
     if (!connection.has_written() && !connection.output().empty()) return false;
@@ -318,7 +319,8 @@ bool Guest::serve(Client& client, bool lent) {
 
   const std::optional<uint32_t> page = page_written_by(*connection.request());
   const Instant sent_by = std::min({client.waits_since, moment_, connection.open_until()});
-  switch (page ? order_.judge(connection, *page, sent_by) : WriteOrder::Verdict::kExecute) {
+  const uint64_t serial = client.name.serial;
+  switch (page ? order_.judge(connection, serial, *page, sent_by) : WriteOrder::Verdict::kExecute) {
     case WriteOrder::Verdict::kRefuse:
       connection.answer({kOvertaken});
       return true;
@@ -327,8 +329,13 @@ bool Guest::serve(Client& client, bool lent) {
       return false;
     case WriteOrder::Verdict::kExecute:
       if (!(lent ? queue_for(client) : execute_for(client))) break;
-      if (page) order_.note_write(*page, sent_by);
+      if (page) order_.note_write(*page, sent_by, serial);
       return true;
+    case WriteOrder::Verdict::kSeekConfirmation:
+      if (!connection.awaits_confirmation()) client.doubted_since = now_;
+      connection.seek_confirmation();
+      has_come(client.doubted_since + kPatience);
+      break;
     case WriteOrder::Verdict::kAwaitProof:
       break;
   }

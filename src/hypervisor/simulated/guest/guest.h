@@ -65,6 +65,7 @@ class Guest {
     Instant deaf_since{};             // It has had replies to take, and has taken none.
     Instant open_until{};             // Its connection's, as of the last run().
     Instant stuck_since = kNever;     // It is backed up, and cannot go on although it is its turn.
+    Instant doubted_since{};          // If it awaits confirmation.
     Instant kept_out_since = kNever;  // Of the queue, while the guest is lent.
     Instant told_to_reconnect_at = kNever;  // For the first time.
   };

@@ -139,6 +139,47 @@ TEST_F(Order, AFullConnectionThatWasOvertakenWritesOnlyOnceItProvesOpen) {
   }
 }
 
+class LateTail : public Order {
+ protected:
+  // It is client 1's, and arrives just after a write to page 1 has been sent.
+  void overtake(const std::string& tail) {
+    guest->connection(1);
+    run_for(1s);
+    guest->connection(2).hang_up("SET 1 new\n", now + 1ms);
+    guest->connection(1).presume();
+    guest->connection(1).hang_up(tail, now + 2ms);
+    send(tail, 1);
+    send("SET 1 new\n", 2);
+    now += 3ms;
+    run_for(1ms);
+    EXPECT_EQ(take_output(2), kOk);
+  }
+};
+
+TEST_F(LateTail, IsExecutedOnlyIfItsClientTakesTheFirstByteOfTheReply) {
+  overtake("SETRANGE 1 0 end\nSET 1 last\n");
+  EXPECT_EQ(take_output(1), ":");
+  EXPECT_EQ(ask("GETRANGE 1 0 2"), kNew);
+  guest->connection(1).confirm();
+  EXPECT_EQ(say(1, ""), "4096\r\n+OK\r\n");
+}
+
+TEST_F(LateTail, WhoseClientHasVanishedHoldsNobodyUpForLong) {
+  overtake("SET 1 old\n");
+  send("SET 1 later\n");
+  run_for(600ms);
+  EXPECT_EQ(take_output(), kOk);
+  EXPECT_TRUE(guest->connection(1).finished());
+  EXPECT_EQ(ask("GETRANGE 1 0 2"), "$3\r\nlat\r\n");
+}
+
+TEST_F(LateTail, MayBeginWithAMistake) {
+  overtake("SETRANGE 1 4096 x\n");
+  EXPECT_EQ(take_output(1), "-");
+  guest->connection(1).confirm();
+  EXPECT_THAT(say(1, ""), StartsWith("ERR offset"));
+}
+
 TEST_F(Order, APipelineWhoseClientCannotReadUntilItHasSentEndsWithAnError) {
   for (int i = 0; i < 3000; ++i) send("GET 1\n", 1);
   send("SET 1 last\n", 1);

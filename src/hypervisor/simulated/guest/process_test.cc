@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/resource.h>
@@ -288,15 +287,29 @@ TEST_F(Process, NorSuchAOneAtAPausedGuest) {
   EXPECT_EQ(give_up_a_pipeline_and_write(connect_as_from_afar()), "new\n");
 }
 
-TEST_F(Process, KnownDefectNorSuchAOneThatWasAcceptedBeforeAFreeze) {
-  bool kept = true;
-  for (int round = 0; kept && round < 20; ++round) {
+TEST_F(Process, NorSuchAOneThatWasAcceptedBeforeAFreeze) {
+  for (int round = 0; round < 20; ++round) {
     Fd first = connect_as_from_afar();
     EXPECT_EQ(ask(first, "SET 0 xxx\n"), "+OK\r\n");
     freeze();
-    kept = give_up_a_pipeline_and_write(std::move(first)) == "new\n";
+    ASSERT_EQ(give_up_a_pipeline_and_write(std::move(first)), "new\n");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(kept), "kept");
+}
+
+TEST_F(Process, ButALongPipelineThatFollowsAWriteIsServedIfItsClientHasOnlyStoppedSending) {
+  const Fd second = connect_as_from_afar();
+  EXPECT_EQ(ask(second, "SET 0 xxx\n"), "+OK\r\n");
+  freeze();
+  say(must(connect_to(address_, 1min)), "SET 0 old\n");
+  std::string replies;
+  for (int i = 0; i < 10; ++i) {
+    say(second, "SETRANGE 0 0 new" + std::string(4000, 'w') + "\n");
+    replies += ":4096\r\n";
+  }
+  ::shutdown(second.get(), SHUT_WR);
+  ::kill(pid_, SIGCONT);
+  EXPECT_EQ(read_to_end(second), replies);
+  EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
 }
 
 TEST_F(Process, NorOneThatWaitsToBeAccepted) {

@@ -18,10 +18,13 @@ namespace caravan {
 // That alone is safe, but would refuse clients that have only stopped sending. So a write also
 // waits for those that it would make stale, for as long as they are getting on.
 //
+// The tail of a long pipeline may arrive well after it was sent and given up. If that is all that
+// shows the connection open, its client must first prove that it still takes replies.
+//
 // While the guest is lent, a write counts as executed when it joins the queue.
 class WriteOrder {
  public:
-  enum class Verdict { kExecute, kAwaitOthers, kAwaitProof, kRefuse };
+  enum class Verdict { kExecute, kAwaitOthers, kAwaitProof, kSeekConfirmation, kRefuse };
 
   void begin_batch() { leftovers_.fill(kNever); }
 
@@ -34,15 +37,20 @@ class WriteOrder {
     }
   }
 
-  // For a write that had been sent by that instant, which is no later than `open_until`.
-  Verdict judge(const Connection& writer, uint32_t page, Instant sent_by) const {
+  // For a write that had been sent by that instant, which is no later than `open_until`. Clients'
+  // serial numbers begin at 1.
+  Verdict judge(const Connection& writer, uint64_t serial, uint32_t page, Instant sent_by) const {
     if (is_stale(writer, page))
       return writer.may_prove_open() ? Verdict::kAwaitProof : Verdict::kRefuse;
-    return leftovers_.at(page) < sent_by ? Verdict::kAwaitOthers : Verdict::kExecute;
+    if (leftovers_.at(page) < sent_by) return Verdict::kAwaitOthers;
+    const bool sure = writer.surely_open_until() >= written_by_.at(page);
+    return sure || last_writers_.at(page) == serial ? Verdict::kExecute
+                                                    : Verdict::kSeekConfirmation;
   }
 
-  void note_write(uint32_t page, Instant sent_by) {
+  void note_write(uint32_t page, Instant sent_by, uint64_t serial = 0) {
     written_by_.at(page) = std::max(written_by_.at(page), sent_by);
+    last_writers_.at(page) = serial;
   }
 
  private:
@@ -51,6 +59,7 @@ class WriteOrder {
   }
 
   std::array<Instant, kClientPages> written_by_{};
+  std::array<uint64_t, kClientPages> last_writers_{};
   std::array<Instant, kClientPages> leftovers_{};  // The earliest for each page.
 };
 

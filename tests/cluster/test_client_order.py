@@ -145,19 +145,36 @@ def test_a_named_cluster_client_learns_the_whole_layout_at_a_move(cluster, vm):
     assert client.get_node_from_key("2").name == cluster.vms()["web-0"]["address"]
 
 
-@known_defect("it does not ask for the layout until a command has failed")
 def test_asyncios_cluster_client_follows_each_move(cluster, vm):
+    """Several send the same request, and each learns where all the slots are."""
+
+    async def follow():
+        clients = [redis.asyncio.RedisCluster(*split(vm["address"])) for _ in range(8)]
+        for host in "bab":
+            assert all(await asyncio.gather(*(client.set(1, "before") for client in clients)))
+            cluster.cli("migrate", "web-0", "--to", host)
+            assert all(await asyncio.gather(*(client.set(1, "after") for client in clients)))
+            nodes = {node.name for client in clients for node in client.get_nodes()}
+            assert nodes == {cluster.vms()["web-0"]["address"]}
+        for client in clients:
+            await client.close()
+
+    asyncio.run(follow())
+
+
+@known_defect("nothing shows that its other connections are a cluster client's")
+def test_so_does_one_that_several_tasks_use_at_once(cluster, vm):
     async def follow():
         client = redis.asyncio.RedisCluster(*split(vm["address"]))
-        errors = []
-        for host in "bab":
-            assert await client.set(1, "before")
-            cluster.cli("migrate", "web-0", "--to", host)
-            try:
-                assert await client.set(1, "after")
-            except redis.exceptions.ClusterError as error:
-                errors.append(error)
-                assert await client.set(1, "after")
+
+        def read():
+            return asyncio.gather(*(client.get(i) for i in range(4)), return_exceptions=True)
+
+        await client.initialize()
+        await read()
+        cluster.cli("migrate", "web-0", "--to", "b")
+        errors = [reply for reply in await read() if isinstance(reply, Exception)]
+        assert all(isinstance(reply, bytes) for reply in await read())
         await client.close()
         promise(not errors, errors)
 

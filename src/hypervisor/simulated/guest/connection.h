@@ -72,6 +72,10 @@ class Connection {
   // If this gives a reply, answer with it.
   std::optional<Reply> refuse_transaction() { return transactions_.refuse(*request_, has_more()); }
   void answer(Reply reply);  // To request().
+  // The same, for a guest that is now at that address.
+  void send_on(Endpoint address) {
+    answer(layout_.redirect(*request_, !follows_another() && !has_more(), address));
+  }
   // The same, with a reply that is yet to come. Until then it counts as so many unsent bytes.
   void defer(size_t bytes);
   // For the first request that is deferred. With no reply, the connection
@@ -114,6 +118,7 @@ class Connection {
   bool input_ended_ = false;
   std::array<uint32_t, kClientPages> leftovers_{};
   TransactionFilter transactions_;
+  LayoutReminder layout_;
   bool sent_on_ = false;
   bool written_ = false;
   bool follows_another_ = false;

@@ -91,7 +91,7 @@ Guest::Effects Guest::run(Instant now) {
   const std::optional<Endpoint> there = moved_to();
   if (there) {
     take_requests([&](Client& client) {
-      client.connection.answer(redirect(*client.connection.request(), *there));
+      client.connection.send_on(*there);
       return true;
     });
   } else if (queue_ != nullptr && queue_->mode == ClientQueue::Mode::kLent) {

@@ -207,6 +207,16 @@ TEST_F(Order, EveryClientIsToldSlotZeroHoweverOftenARequestComes) {
     EXPECT_EQ(say(client, "CLIENT SETNAME shop\nGET 1\n"), kOk + kAway);
 }
 
+TEST_F(Order, OnlyAClusterClientThatComesBackIsMadeToAskForTheLayout) {
+  say(1, "COMMAND\n");
+  send_on();
+  EXPECT_EQ(say(1, "GET 1\nGET 1\n"), kAway + kAway);
+  for (const int client : {1, 2, 2, 2}) EXPECT_EQ(say(client, "GET 1\n"), kAway);
+  EXPECT_EQ(say(1, "GET 2\n"), kAway);
+  EXPECT_THAT(say(1, "GET 2\n"), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(say(1, "GET 2\n"), kAway);
+}
+
 TEST(Arrival, KeepsItsOrderIfTheWallClockIsSet) {
   const Instant first(1h);
   const Instant second = first + 100ms;

@@ -110,7 +110,8 @@ class GuestMemory {
   // Lets the guest write a page that is present, and puts that in the dirty log.
   enum class Grant { kInPlace, kSplit, kNoFrame };
   virtual Grant allow_write(PageNumber page, Access access, Reservation& reservation) = 0;
-  // These pages were installed and are present, and nobody needs to hear of their first write.
+  // These pages are present, and nobody needs to hear of their first write. It passes over any that
+  // is shared or pinned.
   virtual void unprotect(std::span<const PageNumber> pages) = 0;
   // The next write to each page of a range faults.
   virtual void protect(PageNumber first, uint32_t count) = 0;

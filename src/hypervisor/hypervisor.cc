@@ -167,6 +167,8 @@ void Hypervisor::tick() {
   }
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
   merger_.take_on(select(TemplateMerger::is_due));
+  if (const Instant now = environment_.now(); !dismantling() && !unprotector_.rests(now))
+    unprotector_.take_on(select([&](const Vm& vm) { return unprotector_.is_due(vm); }), now);
   const auto is_lost = [](const Vm& vm) {
     return !vm.whole() && (vm.idle() || vm.activity == Activity::kQuarantined);
   };
@@ -200,9 +202,9 @@ std::vector<std::shared_ptr<Vm>> Hypervisor::copies() const {
 bool Hypervisor::tidy_some() {
   const auto next = std::ranges::find_if(gone_, &Vm::inert);
   if (next == gone_.end()) {
-    const bool merged = merger_.merge_some();
+    const bool walked = merger_.merge_some() || unprotector_.unprotect_some();
     const FramesLocked locked(*store_);
-    return store_->free_list().trim_some() || merged;
+    return store_->free_list().trim_some() || walked;
   }
 
   const bool was_full = store_->available() == 0;

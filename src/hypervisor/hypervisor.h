@@ -10,6 +10,7 @@
 #include "base/environment.h"
 #include "hypervisor/memory/frame_store.h"
 #include "hypervisor/template_merger.h"
+#include "hypervisor/unprotector.h"
 #include "hypervisor/vm.h"
 
 namespace caravan {
@@ -109,6 +110,7 @@ class Hypervisor {
   std::vector<VmId> deaths_;
   std::list<Reclaimable*> reclaimables_;
   TemplateMerger merger_{*store_, environment_};
+  Unprotector unprotector_{*store_};
 };
 
 }  // namespace caravan

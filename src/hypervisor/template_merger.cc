@@ -11,10 +11,6 @@ constexpr size_t kMostMergesInSlice = 128;
 
 constexpr Duration kLongestStop = 250ms;
 
-bool is_idle_resident(const Vm& vm) {
-  return vm.idle() && vm.metadata().standing == Standing::kResident;
-}
-
 }  // namespace
 
 // A guest stops within a step, unless it has no processor just now. It is not worth waiting for
@@ -29,14 +25,14 @@ bool TemplateMerger::stops_at_once(Vm& vm) {
 }
 
 bool TemplateMerger::is_due(const Vm& vm) {
-  return vm.pages_merged < vm.memory().pages() && is_idle_resident(vm);
+  return vm.pages_merged < vm.memory().pages() && vm.is_idle_resident();
 }
 
 void TemplateMerger::take_on(const std::vector<std::shared_ptr<Vm>>& vms) {
   replaced_.remove_if([&](const Replaced& replaced) {
     const std::shared_ptr<Vm> vm = replaced.vm.lock();
     if (!vm || vm->inert()) return true;
-    if (!is_idle_resident(*vm)) return false;
+    if (!vm->is_idle_resident()) return false;
     const Vm::Stop stop(*vm);
     return stops_at_once(*vm);
   });

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/meters.h"
@@ -122,6 +123,7 @@ class Vm {
 
   Activity activity = Activity::kNone;
   bool idle() const { return activity == Activity::kNone; }
+  bool is_idle_resident() const { return idle() && metadata_.standing == Standing::kResident; }
   // For an operator, to follow "the VM is".
   std::string describe_activity() const;
 
@@ -135,6 +137,7 @@ class Vm {
   Instant relaunch_at{};
   bool awaits_process = false;  // It has come home, and no process has run it since.
   uint32_t pages_merged = 0;    // None below this has a frame that is only claimed for a template.
+  std::optional<uint64_t> unprotected_as_of;  // See Unprotector.
   // Called when nothing stops it any longer, since its faults may have been waiting.
   std::function<void(Vm&)> on_resume;
 

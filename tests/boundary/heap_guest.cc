@@ -207,8 +207,8 @@ GuestMemory::Grant HeapGuest::allow_write(PageNumber page, Access, Reservation& 
 
 void HeapGuest::unprotect(std::span<const PageNumber> pages) {
   for (const PageNumber page : pages) {
-    CHECK(at(page).own && !at(page).absent);
-    at(page).writable = true;
+    CHECK(!at(page).absent);
+    if (at(page).own) at(page).writable = true;
   }
 }
 

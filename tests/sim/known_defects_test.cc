@@ -56,20 +56,5 @@ TEST_F(KnownDefect, AGuestIsHomeWithinASecondOfACutThatFollowsASlowStart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
-TEST_F(KnownDefect, AGuestWritesItsOwnPageWithoutAnAgentOnceItsCloneIsGone) {
-  const std::string vm = make_guests(1)[0];
-  ASSERT_TRUE(write(vm, 3));
-  const WorkloadSpec idle{.set = "clones", .writes_per_s = 0, .reads_per_s = 0};
-  ASSERT_TRUE(remove(source, clone_set(source, vm, idle, 1).value()[0]).ok());
-  ASSERT_TRUE(write(vm, 2));
-  world.scheduler.sleep(10s);
-
-  ++source.agent().process().freezes;
-  ASSERT_TRUE(write(vm, 2));
-  const bool answered = write(vm, 3);
-  world.scheduler.thaw(source.agent().process());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
-}
-
 }  // namespace
 }  // namespace caravan::sim

@@ -188,6 +188,7 @@ void FrameStore::end_life(FrameId frame) {
 }
 
 void FrameStore::free_if_unused(FrameId frame) {
+  if (references(frame) == 1 && !pinned(frame)) frames_left_alone_ += 1;
   if (in_use(frame)) return;
   end_life(frame);
   free_list_.put(frame);

@@ -68,6 +68,8 @@ class FrameStore : public FramesMutex {
   uint32_t room() const EXCLUDES(frames_lock);
   bool short_of_disk() const EXCLUDES(frames_lock);
   uint32_t peak() const { return peak_; }
+  // How often a frame has been left with one reference and no pin.
+  uint64_t frames_left_alone() const { return frames_left_alone_; }
 
   void retain(FrameId frame) REQUIRES(frames_lock);
   void release(FrameId frame) REQUIRES(frames_lock);
@@ -123,6 +125,7 @@ class FrameStore : public FramesMutex {
   FramesCount<uint32_t> used_;
   FramesCount<uint32_t> reserved_;
   FramesCount<uint32_t> peak_;
+  FramesCount<uint64_t> frames_left_alone_;
 };
 
 inline Status out_of_frames() { return error(Code::kResourceExhausted, "no frame is free"); }

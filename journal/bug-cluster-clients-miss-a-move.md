@@ -4,9 +4,24 @@
 
 **The cause.** The old address answered `CLIENT SETNAME` with `MOVED`. And `MOVED` named slot 0, which counts on the client to ask for the layout after ten redirections. The asyncio client only connects again.
 
-**The fix.** An old address answers `CLIENT`, `SELECT` and `CONFIG`. The asyncio client's bug stays open, since [counting its redirections](bug-counted-redirections-strand-clients.md) did more harm.
+**The fix.** An old address answers `CLIENT`, `SELECT` and `CONFIG`. The asyncio client's bug stayed open, since [counting its redirections](bug-counted-redirections-strand-clients.md) did more harm.
 If `MOVED` always named the key's slot, then by the library's code a client would learn only the slots that it uses within the minute, and lose the others for good when the old address closes.
 
 **What it cost.** Nothing.
 
-**The tests.** `test_a_named_cluster_client_learns_the_whole_layout_at_a_move` fails without the fix. `test_asyncios_cluster_client_follows_each_move` is expected to fail.
+**The tests.** `test_a_named_cluster_client_learns_the_whole_layout_at_a_move` fails without the fix.
+
+## The asyncio client
+
+In redis-py 4.3.4 it asks for the layout within a command only after `CLUSTERDOWN`, or after five failures to connect.
+
+**The fix.** A connection that has sent `COMMAND`, as these clients do after each layout, is a cluster client's. If it is told `MOVED` and comes back with the same lone request, it is told `CLUSTERDOWN` once (`redirector.h`).
+The client then learns every slot, and repeats its command. The rule looks at one connection only, so equal requests of other clients do not matter. A first request always gets `MOVED`, since `redis-cli` sends `COMMAND` too.
+
+**What it cost.** The libraries sleep for 250 ms after `CLUSTERDOWN`. The blocking client may pay that too, in place of eight more redirections, and uses up one of its three attempts.
+
+**The tests.** `test_asyncios_cluster_client_follows_each_move`, now with eight clients, and `Order.OnlyAClusterClientThatComesBackIsMadeToAskForTheLayout`.
+
+**What is open.** A client that several tasks use at once has further connections, which send nothing but their requests. Those commands still fail once, with "TTL exhausted", and are not executed.
+`test_so_does_one_that_several_tasks_use_at_once` is expected to fail. Such a connection cannot be told from a plain client's, which is promised `MOVED`, or from a blocking client's, which the key's slot strands.
+To answer `CLUSTERDOWN` to every connection that repeats a request should mend it, but breaks the first of those, and was not built.

@@ -5,7 +5,7 @@
 **The cause.** Closed connections are ordered by their last bytes. The VM's kernel put off, for 40 ms, the acknowledgement that let the pipeline's tail in.
 
 **The fix.** The kernel now acknowledges at once for a connection that waits to be accepted, by the listener's low-water mark. One that the process has found full keeps its place, whatever arrives later.
-**It stays open for a connection that was accepted before the process stopped.** The mark cannot stay on that, since it also silences the socket's events.
+The mark cannot stay on an accepted connection, since it also silences the socket's events.
 
 We tried to order by the first bytes. But the kernel joins segments and keeps the last stamp: byte 8,192 already bore the tail's, 43 ms late.
 To acknowledge at once for every full connection made long pipelines some four times slower.
@@ -13,4 +13,22 @@ To refuse either write would refuse clients that have only stopped sending. An u
 
 **What it cost.** Such connections send more acknowledgements.
 
-**The tests.** `Process.NorOneWhoseTailWaitsForAnAcknowledgement`. `Process.KnownDefectNorSuchAOneThatWasAcceptedBeforeAFreeze` shows what is open.
+**The tests.** `Process.NorOneWhoseTailWaitsForAnAcknowledgement`.
+
+## A connection that was accepted before the process stopped
+
+That fix left this case open, in which an acknowledged write was overwritten.
+
+**The cause.** The arrival of a connection's last bytes was taken for proof that its client still had it open. That holds for a few kilobytes, which leave at once, and not for more.
+
+**The fix.** After more than 8 KiB that the process did not see arrive, that instant is only presumed. It still sets the order. But before such a connection overwrites what another has written meanwhile, its client must acknowledge a byte.
+One that has closed resets the connection instead, and the rest of its pipeline is dropped. One that has only stopped sending is served.
+
+If no earlier reply is on its way, that byte is the first of the write's own reply, which is known beforehand and promises nothing. So it needs no urgent data, and every client reads it as part of the reply.
+To execute the pipeline first would not do: if the short write was the one that had been given up, it would then land last.
+
+**What it cost.** Such a write waits for a round trip, and for up to 40 ms if its client puts the acknowledgement off. Other writes to its pages wait with it, for half a second at most.
+If it is overtaken after that time, or the VM's commit falls into the wait, the reply can no longer be an error or `MOVED`. The connection is closed instead, and the write is not executed.
+A proxy acknowledges in its client's place, so behind one the close is still undelivered.
+
+**The tests.** `Process.NorSuchAOneThatWasAcceptedBeforeAFreeze` was expected to fail, and now passes its 20 rounds. The test after it and `LateTail.*` have the clients that must be served.

@@ -43,4 +43,4 @@ A script paused or froze a VM 80 times, gave up pipelines of 1 to 3,000 pages, a
 
 ## What is left
 
-A close that the network or a proxy has yet to deliver orders nothing. That includes [a pipeline whose bytes were still arriving](bug-late-tail-of-a-pipeline.md) when the next write was sent.
+A close that the network or a proxy has yet to deliver orders nothing. [A pipeline's late tail](bug-late-tail-of-a-pipeline.md) needed a rule of its own.

@@ -167,7 +167,7 @@ void Hypervisor::tick() {
   }
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
   merger_.take_on(select(TemplateMerger::is_due));
-  if (const Instant now = environment_.now(); !dismantling() && !unprotector_.rests(now))
+  if (const Instant now = environment_.now(); !unprotector_.rests(now))
     unprotector_.take_on(select([&](const Vm& vm) { return unprotector_.is_due(vm); }), now);
   const auto is_lost = [](const Vm& vm) {
     return !vm.whole() && (vm.idle() || vm.activity == Activity::kQuarantined);

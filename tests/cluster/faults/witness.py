@@ -100,7 +100,7 @@ class Witness:
         try:
             reply = connection.read_response()
         except redis.ResponseError as error:
-            if not str(error).startswith("MOVED 0 "):
+            if not str(error).startswith("MOVED "):
                 raise
             del self._operations[number]  # It is promised not to have been executed.
             raise Moved(str(error).split()[2]) from None

@@ -253,25 +253,12 @@ Reply redirect(const Request& request, Endpoint address) {
       .value_or(Reply{.bytes = redirection(address), .sends_on = true});
 }
 
-std::string redirection(Endpoint address) {
-  return fmt::format("-MOVED 0 {}\r\n", as_redis_writes(address));
+std::string redirection(Endpoint address, uint16_t slot) {
+  return fmt::format("-MOVED {} {}\r\n", slot, as_redis_writes(address));
 }
 
-void LayoutReminder::note(const Request& request) {
-  const Words words = request.words;
-  // The libraries ask for the commands right after the layout, by the connection that they keep.
-  has_layout_ |= words.size() == 1 && is_word(words[0], "COMMAND");
-}
-
-Reply LayoutReminder::redirect(const Request& request, bool alone, Endpoint address) {
-  Reply reply = caravan::redirect(request, address);
-  if (!has_layout_ || !reply.sends_on) return reply;
-  const bool repeated = alone && request.words == sent_on_;
-  sent_on_ = alone ? request.words : std::vector<std::string>();
-  if (!repeated) return reply;
-  has_layout_ = false;
-  reply.bytes = fmt::format("-CLUSTERDOWN the VM has moved to {}\r\n", as_redis_writes(address));
-  return reply;
+bool ends_discovery(const Request& request) {
+  return request.words.size() == 1 && is_word(request.words[0], "COMMAND");
 }
 
 std::optional<Reply> TransactionFilter::refuse(const Request& request, bool more) {

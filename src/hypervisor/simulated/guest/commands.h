@@ -6,7 +6,6 @@
 #include <optional>
 #include <string>
 #include <variant>
-#include <vector>
 
 #include "base/socket.h"
 #include "hypervisor/simulated/guest/mmu.h"
@@ -43,21 +42,10 @@ bool has_key(const Request& request);
 // The reply of a guest that is now at `address`. Nothing is executed.
 Reply redirect(const Request& request, Endpoint address);
 // What that is for any request that needs the guest.
-std::string redirection(Endpoint address);
+std::string redirection(Endpoint address, uint16_t slot = 0);
 
-// MOVED names slot 0, so that a client of Redis Cluster comes back until it asks for the whole
-// layout, and does not learn only one slot of it. Not every such client asks by itself.
-class LayoutReminder {
- public:
-  void note(const Request& request);  // Any that is answered.
-  // As `redirect`. But a client that has had the layout by this connection, and that comes back with
-  // the same lone request, is told once that the cluster is down. That makes it ask, and try again.
-  Reply redirect(const Request& request, bool alone, Endpoint address);
-
- private:
-  bool has_layout_ = false;
-  std::vector<std::string> sent_on_;  // The last request, if it came alone.
-};
+// Whether it is the last request by which a client of Redis Cluster learns the layout.
+bool ends_discovery(const Request& request);
 
 // A VM has no transactions. To close the connection would not stop one, since a client may connect
 // again by itself and send the rest. So each of its requests is refused, wherever the guest is.

@@ -90,7 +90,7 @@ void Connection::append(std::list<Batch>& batches, std::string bytes) {
 void Connection::answer(Reply reply) {
   if (deferred_.empty() && !take_begun_from(reply)) return abandon();
   sent_on_ |= reply.sends_on;
-  layout_.note(*request_);
+  redirector_.note(*request_);
   unsent_bytes_ += reply.bytes.size();
   append(deferred_.empty() ? output_ : deferred_, std::move(reply.bytes));
   next_request(reply.last);

@@ -12,6 +12,7 @@
 
 #include "base/clock.h"
 #include "hypervisor/simulated/guest/commands.h"
+#include "hypervisor/simulated/guest/redirector.h"
 #include "hypervisor/simulated/guest/request_parser.h"
 #include "hypervisor/simulated/scenario/layout.h"
 
@@ -74,7 +75,7 @@ class Connection {
   void answer(Reply reply);  // To request().
   // The same, for a guest that is now at that address.
   void send_on(Endpoint address) {
-    answer(layout_.redirect(*request_, !follows_another() && !has_more(), address));
+    answer(redirector_.answer(*request_, !follows_another() && !has_more(), address));
   }
   // The same, with a reply that is yet to come. Until then it counts as so many unsent bytes.
   void defer(size_t bytes);
@@ -118,7 +119,7 @@ class Connection {
   bool input_ended_ = false;
   std::array<uint32_t, kClientPages> leftovers_{};
   TransactionFilter transactions_;
-  LayoutReminder layout_;
+  Redirector redirector_;
   bool sent_on_ = false;
   bool written_ = false;
   bool follows_another_ = false;

@@ -217,6 +217,19 @@ TEST_F(Order, OnlyAClusterClientThatComesBackIsMadeToAskForTheLayout) {
   EXPECT_EQ(say(1, "GET 2\n"), kAway);
 }
 
+TEST_F(Order, AConnectionThatKeepsComingBackIsToldItsKeysSlot) {
+  send_on();
+  for (int time = 0; time < 10; ++time) EXPECT_EQ(say(1, "GET 1\n"), kAway);
+  EXPECT_EQ(say(1, "GET 1\n"), "-MOVED 9842 127.0.0.9:7000\r\n");
+  EXPECT_EQ(say(1, "GET 2\n"), kAway);
+}
+
+TEST(Slots, AreThoseOfRedis) {
+  EXPECT_EQ(slot_of("123456789"), 0x31C3);
+  EXPECT_EQ(slot_of("a{3560}{b}"), 0);
+  EXPECT_NE(slot_of("{}3560"), 0);
+}
+
 TEST(Arrival, KeepsItsOrderIfTheWallClockIsSet) {
   const Instant first(1h);
   const Instant second = first + 100ms;

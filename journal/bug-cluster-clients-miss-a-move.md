@@ -22,6 +22,18 @@ The client then learns every slot, and repeats its command. The rule looks at on
 
 **The tests.** `test_asyncios_cluster_client_follows_each_move`, now with eight clients, and `Order.OnlyAClusterClientThatComesBackIsMadeToAskForTheLayout`.
 
-**What is open.** A client that several tasks use at once has further connections, which send nothing but their requests. Those commands still fail once, with "TTL exhausted", and are not executed.
-`test_so_does_one_that_several_tasks_use_at_once` is expected to fail. Such a connection cannot be told from a plain client's, which is promised `MOVED`, or from a blocking client's, which the key's slot strands.
+**What is open.** A client that several tasks use at once has further connections, which send nothing but their requests. With 2 to 6 tasks 1 to 4 commands failed, and with 30 tasks 29. They fail once, with "TTL exhausted", and are not executed.
+`test_so_does_one_that_several_tasks_use_at_once` is expected to fail. We tried telling them the key's slot from their eleventh request on, but the client takes its connections in turn, so the figures above are with that. Such a connection cannot be told from a plain client's, which is promised `MOVED`, or from a blocking client's, which the key's slot strands.
 To answer `CLUSTERDOWN` to every connection that repeats a request should mend it, but breaks the first of those, and was not built.
+
+## Predis went round for ever
+
+**How it showed.** An independent check of VMs' clients found that Predis 1.1.10 never returned from its first command after a drain, and kept growing.
+
+**The cause.** It reads the new layout at once, but keeps its connection for every slot except the one that `MOVED` names.
+
+**The fix.** After 16 equal requests in a row by one connection, `MOVED` names the key's slot. redis-py has asked for the layout or given up by then, so it is not stranded as it was by a count for the whole VM.
+
+**What it cost.** Predis makes 17 tries for each slot that it had used. A client that only polls an old address sees another slot than 0.
+
+**The tests.** `Order.AConnectionThatKeepsComingBackIsToldItsKeysSlot` and `Slots.AreThoseOfRedis`. The check's script, which needs PHP, now reads its page.

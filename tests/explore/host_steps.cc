@@ -296,7 +296,8 @@ void World::Explorer::stopping(GuestIndex guest) {
     may_happen("the source hears of a silent guest, and answers", [&](World& next) {
       next.step(next.source_, 0, Silent{silent});
       const Party<SourceProtocol>& source = next.source_.parties.front();
-      const Guests held = guests_held(source.protocol, look_at(next.source_.copies, source.members));
+      const Guests held =
+          guests_held(source.protocol, look_at(next.source_.copies, source.members));
       next.step(next.source_, 0, Silent{});
       if (!contains(held, guest)) return;
       next.step(next.destination_, 0, Held{held, kNever, guest, kStuckLimit});

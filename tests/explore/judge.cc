@@ -155,9 +155,9 @@ const char* World::unsettled() const {
   if (faults_ == 1 && guest_died_before_takeover_)
     return "P8: the group is parted by a death that came before the takeover";
   // The destination keeps a deleted guest that the source no longer has, until it hears of that.
-  const bool lost_there =
-      std::ranges::count(destination_.copies, true, &Copy::killed) > std::ssize(ended_for_silence_) ||
-      (!ended_for_silence_.empty() && !etcd_.deleted.empty());
+  const bool lost_there = std::ranges::count(destination_.copies, true, &Copy::killed) >
+                              std::ssize(ended_for_silence_) ||
+                          (!ended_for_silence_.empty() && !etcd_.deleted.empty());
   if (std::ranges::none_of(source_.copies, &Copy::killed) && !lost_there)
     return "P8: the group is parted, though no guest has lost a copy";
   return nullptr;

@@ -242,7 +242,7 @@ class World {
   // left, or a guest that it had taken over has, and its word had yet to leave.
   bool died_between_list_and_word_ = false;
   bool guest_died_before_takeover_ = false;  // On the destination. The group should go back whole.
-  Guests ended_for_silence_;  // By the destination, which is no fault.
+  Guests ended_for_silence_;                 // By the destination, which is no fault.
   bool leave_revoked_ = false;  // A guest has been given back after its round was aborted.
   const char* violation_ = nullptr;
 

@@ -154,7 +154,8 @@ void Custody::check_end(const Holding& holding) {
       return world_.chronicle.reach("a silent copy was ended on the source's word");
     }
     const auto silent = silent_copy_ended_at_.find(&move);
-    if (!move.options.commit_each() && silent != silent_copy_ended_at_.end() && silent->second == now)
+    if (!move.options.commit_each() && silent != silent_copy_ended_at_.end() &&
+        silent->second == now)
       return;  // With the rest of its group.
   }
   if (world_.etcd.restored()) {

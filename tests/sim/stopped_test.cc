@@ -68,7 +68,10 @@ TEST_F(Stopped, NorDoesAGuestsProcess) {
 
 TEST_F(Stopped, AGuestGoesHomeAloneAndIsLentAgainOnlyOnceItsProcessRuns) {
   lend();
+  world.calm = true;  // So that it stops between two steps. The next test has the other case.
+  world.scheduler.sleep(3ms);
   ++process().freezes;
+  world.calm = false;
   EXPECT_TRUE(home_within(600ms));
   const int handovers = count(Kind::kHandover);
   world.scheduler.sleep(2s);

@@ -486,8 +486,8 @@ Next on(const HasLeave auto& state, const In<GiveUp, Reconnected> auto&, Turn& t
 
 // A copy that is only stopped might yet be taken over, so the source cannot run its own until etcd
 // has spoken. If that takes too long, the source's fresh word lets it be ended. It has then died,
-// as any may at any moment. The rest of a whole group ends with it, since a source that falls silent
-// could not take that back.
+// as any may at any moment. The rest of a whole group ends with it, since a source that falls
+// silent could not take that back.
 Next on(const HasLeave auto& state, const Held& held, Turn& turn) {
   const Guests spares = runnable(among(state.progress.kept, held.guests), turn.look);
   if (turn.now > held.until || held.silent_for <= kRegistryWait || !contains(spares, held.silent))

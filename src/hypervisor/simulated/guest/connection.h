@@ -55,8 +55,8 @@ class Connection {
   Instant open_until() const { return open_until_; }          // At least.
   // The same, without what is only presumed.
   Instant surely_open_until() const { return presumption_ ? presumption_->since : open_until_; }
-  // Sees to it that the client has something to acknowledge. That may be the first byte of the reply
-  // to request(), and the connection ends if the reply turns out to be another.
+  // Sees to it that the client has something to acknowledge. That may be the first byte of the
+  // reply to request(), and the connection ends if the reply turns out to be another.
   void seek_confirmation();
   // Whether open_until() may yet grow, if no further request is answered.
   bool may_prove_open() const {

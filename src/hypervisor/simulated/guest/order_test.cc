@@ -219,7 +219,7 @@ TEST_F(Order, OnlyAClusterClientThatComesBackIsMadeToAskForTheLayout) {
 
 TEST_F(Order, AConnectionThatKeepsComingBackIsToldItsKeysSlot) {
   send_on();
-  for (int time = 0; time < 10; ++time) EXPECT_EQ(say(1, "GET 1\n"), kAway);
+  for (int time = 0; time < 16; ++time) EXPECT_EQ(say(1, "GET 1\n"), kAway);
   EXPECT_EQ(say(1, "GET 1\n"), "-MOVED 9842 127.0.0.9:7000\r\n");
   EXPECT_EQ(say(1, "GET 2\n"), kAway);
 }

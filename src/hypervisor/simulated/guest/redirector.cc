@@ -5,8 +5,8 @@
 namespace caravan {
 namespace {
 
-// A client that counts its redirections has asked for the layout after so many.
-constexpr int kMostRedirections = 10;
+// A client that counts its redirections has asked for the layout, or given up, after so many.
+constexpr int kMostRedirections = 16;
 
 }  // namespace
 

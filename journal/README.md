@@ -42,6 +42,7 @@ so each file also names a test that is.
 | [reports.md](reports.md) | Saying what became of a migration when its source cannot |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [rolls.md](rolls.md) | Where a roll puts VMs, so that each moves once and none pile up; how rules are kept |
+| [roll-doublings.md](roll-doublings.md) | What a roll stores of the VMs that it puts together, so that it cannot go stale |
 | [templates.md](templates.md) | Keeping templates on disk, copying them between hosts, and guarding the last copy |
 | [hosts.md](hosts.md) | Deleting a host that may only be cut off, listing 40,000 VMs, and clients of Redis Cluster |
 | [etcd-access.md](etcd-access.md) | What a host may write in etcd, and why nothing that is read there is believed |

@@ -301,3 +301,37 @@ def test_no_copy_is_revived_whose_migration_the_release_had_forgotten(cluster):
     wait_until(lambda: not cluster.awaited(), "a to report")
     refusal = cluster.cli.error("vm", "revive", "web-0", "--host", "a", expect=FAILED)
     assert "a host that etcd does not know" in refusal
+
+
+@pytest.mark.parametrize("serviced", [1, 2])
+def test_a_roll_that_has_put_vms_together_parts_them_afterwards(cluster, fleet, serviced):
+    """That release noted the names of one group. One of those names is now another site's."""
+    fleet.add_site("oslo", full=2, spares=0, memory="16MiB")
+    cluster.add_host("far", flags=("--label", "site=lima"))
+    cluster.cli("template", "create", "other", "--host", "far", "--size", "1MiB")
+    held = {name: fleet.hold(name) for name in ("oslo0", "oslo1")}
+    roll = ("roll", "--selector", "site=oslo", "--exec", fleet.hook)
+    runner = fleet.start(*roll)
+    for number in range(serviced):
+        host = wait_until(lambda: fleet.hooked()[number:], "a hook")[0]
+        if number + 1 == serviced:
+            cluster.cli("fleet", "pause")
+        held.pop(host).unlink()
+    wait_until(lambda: fleet.steps()[host] == "done", "the host's return")
+    runner.interrupt()
+    for path in held.values():
+        path.unlink()
+    (lodgers,) = (host["lodgers"] for host in fleet.status()["hosts"] if host["lodgers"])
+    cluster.cli("vm", "delete", lodgers[0])
+    cluster.cli("vm", "create", lodgers[0], "--host", "far", "--template", "other")
+    others = frozenset(cluster.vms()) - set(lodgers)
+
+    upgrade(cluster, *cluster.hosts.values())
+    wait_until(lambda: len(fleet.hosts_that_are("ready")) == 3, "the hosts")
+    assert [each["vms"] for each in fleet.status()["together"]] == [lodgers[1:]]
+    plan = cluster.cli("fleet", *roll, "--no-restart", "--dry-run")
+    assert plan["waves"][-1]["moves"][0]["refill"] and not plan["not_refilled"]
+    ended = cluster.cli("fleet", "resume", "--no-restart")
+    assert ended["state"] == "done" and not any(host["lodgers"] for host in ended["hosts"])
+    assert fleet.groups() == {frozenset(lodgers[:1]), frozenset(lodgers[1:]), others}
+    assert sorted(fleet.hooked()) == ["oslo0", "oslo1"]

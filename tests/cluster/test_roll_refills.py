@@ -1,0 +1,88 @@
+"""A roll without a spare parts the VMs that it has put together, or names them."""
+
+import os
+import signal
+
+import pytest
+from harness import FAILED, REFUSED, wait_until
+
+ROOMY = "16MiB"
+
+
+def hold_the_first_hook(fleet, *flags):
+    """Of two hosts, whose VMs are then together. Gives the runner, and what lets the hooks end."""
+    fleet.add_site("oslo", full=2, spares=0, memory=ROOMY)
+    held = [fleet.hold(name) for name in ("oslo0", "oslo1")]
+    runner = fleet.roll("--selector", "site=oslo", *flags)
+    wait_until(fleet.hooked, "the first hook")
+    return runner, lambda: [path.unlink() for path in held]
+
+
+def group(host, *numbers):
+    return frozenset(f"{host}-{number}" for number in numbers)
+
+
+@pytest.mark.parametrize("fate", ["deleted", "lost", "made again elsewhere"])
+def test_a_refill_takes_the_vms_that_are_left(cluster, fleet, fate):
+    cluster.add_host("far", flags=("--label", "site=lima"))
+    cluster.cli("template", "create", "other", "--host", "far", "--size", "1MiB")
+    _, release = hold_the_first_hook(fleet, "--retries", 0)
+    gone = ["oslo0-0", "oslo0-1", "oslo1-0"]
+    if fate == "lost":
+        for name in gone:
+            os.kill(cluster.vms()[name]["pid"], signal.SIGKILL)
+            wait_until(lambda: cluster.vms()[name]["state"] == "lost", "the VM to be lost")
+    else:
+        cluster.cli("vm", "delete", *gone)
+    strangers = gone if fate == "made again elsewhere" else []
+    for name in strangers:
+        cluster.cli("vm", "create", name, "--host", "far", "--template", "other")
+    release()
+
+    roll = wait_until(lambda: (now := fleet.status())["ended_unix_ms"] and now, "the roll's end")
+    assert (roll["state"], roll["together"]) == ("done", [])
+    hosts = {name: vm["host"] for name, vm in cluster.vms().items()}
+    assert hosts["oslo0-2"] != hosts["oslo1-1"] == hosts["oslo1-2"]
+    assert [name for name in sorted(hosts) if hosts[name] == "far"] == strangers
+
+
+def test_a_cancelled_roll_names_the_vms_for_as_long_as_they_are_together(cluster, fleet):
+    _, release = hold_the_first_hook(fleet)
+    (first,) = fleet.hooked()
+    cancel = fleet.start("cancel")
+    fleet.wait_for("cancelling")
+    release()
+    wait_until(lambda: not cancel.running(), "the cancel to end")
+    brought = sorted(group(first, 0, 1, 2))
+    (other,) = {"oslo0", "oslo1"} - {first}
+    assert f"another host's VMs: {' '.join(brought)}." in cancel.log()
+    assert fleet.status()["together"] == [{"host": other, "vms": brought}]
+    cluster.cli("migrate", *brought, "--to", first)
+    assert fleet.status()["together"] == []
+
+
+def test_two_doublings_on_one_host_are_both_undone(cluster, fleet):
+    fleet.add_site("oslo", full=3, spares=0, memory=ROOMY)
+    groups = fleet.groups()
+    only_the_first_fails = f"! mkdir {cluster.directory}/failed 2>/dev/null"
+    flags = ("--no-restart", "--exec", only_the_first_fails, "--max-failures", 1)
+    assert cluster.cli("fleet", "roll", *flags, expect=FAILED)["together"]
+    cluster.cli("fleet", "retry")
+    assert cluster.cli("fleet", "resume")["state"] == "done"
+    assert fleet.groups() == groups
+
+
+def test_a_roll_says_that_vms_fit_on_no_one_neighbour_and_owes_them_no_refill(cluster, fleet):
+    fleet.add_site("oslo", full=3, spares=0)
+    roll = ("fleet", "roll", "--no-restart", "--exec", fleet.hook, "--retries", 0)
+    plan = cluster.cli(*roll, "--dry-run", expect=REFUSED)
+    assert plan["stranded"] == sorted(cluster.hosts) and not plan["waves"]
+
+    ended = cluster.cli(*roll, "--max-failures", 3, expect=FAILED)
+    for host in ended["hosts"]:
+        assert host["step"] == "failed" and "no single neighbour" in host["reason"]
+        assert f"`caravan drain {host['name']} --split`" in host["reason"]
+    assert not fleet.hooked() and not fleet.hosts_that_are("cordoned")
+    cluster.cli("fleet", "accept", *cluster.hosts)
+    ended = cluster.cli("fleet", "resume")
+    assert (ended["state"], ended["together"]) == ("done", []) and not fleet.moves()

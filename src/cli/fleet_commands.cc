@@ -233,6 +233,7 @@ Result<Report> list(const Client& client, const ListFlags& flags) {
   std::erase_if(rolls,
                 [&](const Roll& head) { return surplus > 0 && surplus-- && !is_open(head); });
   ASSIGN_OR_RETURN(rolls, with_hosts(client.store(), std::move(rolls)));
+  for (Roll& roll : rolls) RETURN_IF_ERROR(find_together(client, roll));
   return Report{as_json(rolls), format_list(rolls)};
 }
 

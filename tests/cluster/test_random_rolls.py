@@ -227,7 +227,10 @@ class Trial:
 
         text = self.cli.run("fleet", "status").stdout.decode()
         named = set(" ".join(re.findall(r"another host's VMs: (.*)\.", text)).split())
-        assert named <= set(self.homes) and all(map(is_mixed, named)), (text, vms)
+        assert named == {name for each in roll["together"] for name in each["vms"]}, (text, roll)
+        assert named <= set(self.homes), (text, vms)
+        for name in named:  # The operator may have made a VM at home elsewhere.
+            assert is_mixed(name) or fellows(name) & self.moved, (name, text, vms)
         for name in set(self.homes) - self.moved:
             assert not is_mixed(name, self.moved) or fellows(name) & named, (name, text, vms)
 

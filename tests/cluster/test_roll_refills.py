@@ -86,3 +86,18 @@ def test_a_roll_says_that_vms_fit_on_no_one_neighbour_and_owes_them_no_refill(cl
     cluster.cli("fleet", "accept", *cluster.hosts)
     ended = cluster.cli("fleet", "resume")
     assert (ended["state"], ended["together"]) == ("done", []) and not fleet.moves()
+
+
+def test_a_drain_that_takes_two_attempts_doubles_nothing_up(cluster, fleet):
+    fleet.add_site("oslo", full=1, spares=1, memory=ROOMY, vms=6)
+    groups = fleet.groups()
+    flags = ("--commit", "each", "--mode", "precopy", "--bandwidth", "1mbit", "--backoff", "100ms")
+    fleet.roll(*flags)
+    id = fleet.wait_for_drain()["id"]
+    wait_until(lambda: cluster.migration(id)["committed_vms"], "a VM to move")
+    cluster.cli("migration", "cancel", id, expect=None)
+    assert len(cluster.outcome(id)["committed_vms"]) < 6
+    id = fleet.wait_for_drain(other_than=[id])["id"]
+    cluster.cli("migration", "set", id, "--bandwidth", "100mbit", expect=None)
+    fleet.wait_for("done")
+    assert fleet.groups() == groups and fleet.moves() == {1: 6}

@@ -52,6 +52,27 @@ Status write_note(Store& store, const std::string& key, const api::Doubling& not
       .status();
 }
 
+// A drain that commits each VM by itself can fail halfway. Those that it has moved are of one group
+// with those that it has left behind.
+Status drop_forerunners(Registry& registry, const Records& brought, Records& found) {
+  constexpr size_t kRecent = 16;
+  if (brought.empty()) return ok();
+  ASSIGN_OR_RETURN(const auto recent,
+                   registry.migrations({.host = brought.front().host(), .limit = kRecent}));
+  using Place = std::tuple<std::string, uint64_t, uint64_t>;
+  for (const MigrationEntry& entry : recent) {
+    std::set<Place> before;
+    for (const records::Vm& vm : entry.record.vms())
+      before.emplace(vm.name(), vm.uid(), vm.epoch());
+    const auto has_moved = [&](const records::Vm& vm, uint64_t times) {
+      return before.contains({vm.name(), vm.uid(), vm.epoch() - times});
+    };
+    if (std::ranges::any_of(brought, [&](const records::Vm& vm) { return has_moved(vm, 0); }))
+      std::erase_if(found, [&](const records::Vm& vm) { return has_moved(vm, 1); });
+  }
+  return ok();
+}
+
 // Release 0.1.0 named one group, and not by uid. So its VMs are those of these names that are at
 // their site, and the other group is whatever shares a host with them, or is about to.
 Result<std::optional<api::Doubling>> note_of_lodgers(Registry& registry, const Fleet& fleet,
@@ -153,6 +174,7 @@ Status note_doubling(const Client& client, const std::string& roll, const std::s
   ASSIGN_OR_RETURN(Records found, vms_on_or_bound_for(client.registry(), destination));
   if (found.empty()) return ok();
   ASSIGN_OR_RETURN(const Records brought, client.registry().vms_on(source));
+  RETURN_IF_ERROR(drop_forerunners(client.registry(), brought, found));
   const auto note = note_of(source, brought, destination, std::move(found));
   return note ? write_note(client.store(), key_of(roll, unix_ms(), source + "-" + destination),
                            *note)

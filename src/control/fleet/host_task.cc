@@ -203,8 +203,8 @@ Status HostTask::drain() const {
   const auto start = [&](const DrainOrder& given) -> Result<api::Migration> {
     DrainOrder order = given;
     order.before_start = [&](api::StartMigrationRequest& request) {
-      RETURN_IF_ERROR(given.before_start(request));
-      return note_doubling(client, roll, host.name(), request.destination());
+      RETURN_IF_ERROR(note_doubling(client, roll, host.name(), request.destination()));
+      return given.before_start(request);
     };
     if (!host.destination().empty()) return offer_drain(client, order, host.destination());
     ASSIGN_OR_RETURN(const PlacedDrain placed, place_drain(client, order));

@@ -20,8 +20,6 @@ namespace {
 using api::Roll;
 using api::RollHost;
 
-constexpr const char* kFailedRefill = "the VMs that ";  // How such a reason begins.
-
 bool too_many_failed(const Roll& roll) {
   const uint32_t allowed = roll.options().max_failures() + roll.failures_forgiven();
   return std::cmp_less(allowed, roll.hosts_size()) && count_hosts(roll, RollHost::FAILED) > allowed;
@@ -83,13 +81,10 @@ std::string templates_missing(const RollHost& before, const api::Host& now) {
 // The host has been serviced whatever came of this.
 void end_refill(RollHost& host, const Status& result) {
   host.set_step(RollHost::DONE);
-  if (!result.ok()) {
-    host.set_reason(fmt::format("{}{} had stay doubled up with others: {}", kFailedRefill,
-                                host.refill_from(), message_of(result)));
-    host.add_failed_refills(host.refill_source());
-  } else if (host.reason().starts_with(kFailedRefill)) {
-    host.clear_reason();
-  }
+  if (result.ok()) return;
+  host.set_reason(fmt::format("the VMs that {} had stay doubled up with others: {}",
+                              host.refill_from(), message_of(result)));
+  host.add_failed_refills(host.refill_source());
 }
 
 // Its other VMs stay too, since moving them would not let the hook run.

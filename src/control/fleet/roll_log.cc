@@ -113,7 +113,10 @@ std::vector<Deed> endings_between(const api::Roll& before, const api::Roll& afte
     ending.what += fmt::format(": {} of {} hosts done", count_hosts(after, RollHost::DONE),
                                after.hosts_size());
     if (after.state() == api::Roll::HALTED) ending.error = after.reason();
-    if (after.state() == api::Roll::INCOMPLETE) ending.error = "the others were not serviced";
+    if (after.state() == api::Roll::INCOMPLETE) {
+      ending.error = std::ranges::any_of(after.hosts(), is_stuck) ? "the others were not serviced"
+                                                                  : after.reason();
+    }
   }
   return endings;
 }

@@ -409,6 +409,17 @@ TEST_F(RollTest, DoesNotEndWhileItDoesNotKnowWhereTheVmsAre) {
   EXPECT_EQ(member("a0").refill_from(), "a0");
 }
 
+TEST_F(RollTest, IsDoneOnceAnOperatorHasPartedTheVms) {
+  start_doubling();
+  while (member("a0").step() != RollHost::REFILLING) end("a0");
+  end("a0", failure_);
+  mixes_.clear();
+  must(resume_roll(roll_));
+  tick();
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+  EXPECT_EQ(member("a0").reason(), "");
+}
+
 TEST_F(RollTest, RefillsWithTheGroupThatNoRuleHolds) {
   start_doubling();
   rules_.add("a1", {{"vm0", "dongle", api::Rule::STAY}});

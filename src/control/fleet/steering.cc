@@ -47,7 +47,10 @@ Status pause_roll(Roll& roll, const std::string& by) {
 
 Status resume_roll(Roll& roll) {
   RETURN_IF_ERROR(check_not_ended(roll));
-  for (RollHost& host : *roll.mutable_hosts()) host.clear_failed_refills();
+  for (RollHost& host : *roll.mutable_hosts()) {
+    if (!host.failed_refills().empty()) host.clear_reason();
+    host.clear_failed_refills();
+  }
   reopen(roll);
   roll.set_state(Roll::RUNNING);
   return ok();

@@ -7,7 +7,7 @@ And a deleted host's copy was listed for good as a second VM beside any later on
 
 **The cause.** The deletion looked copies up by name. The listing read the registry's findings itself, past the reader that leaves deleted hosts out.
 
-**The fix.** Both go by `is_namesake`, and the listing uses that reader. Such a copy is among the lost VMs, and gets a tombstone in the write that deletes its host.
+**The fix.** Both go by `is_namesake`, and the listing uses that reader. Such a copy, like any whose VM has no record, is among the lost VMs, and gets a tombstone in the write that deletes its host.
 
 **What it cost.** One more read for each copy that the host has reported.
 

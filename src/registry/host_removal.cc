@@ -87,7 +87,7 @@ class Remover {
       parts.push_back({.writes = {Write::erase(keys::template_holder(name, host_)),
                                   Write::erase(keys::template_on(host_, name))}});
     }
-    for (const records::Vm& copy : removal_.namesakes) {
+    for (const records::Vm& copy : removal_.unrecorded) {
       if (!tombstone_in(now, copy)) parts.push_back({.writes = marks_of_deletion(copy, {}, false)});
     }
     const bool last = vms.size() == left_.size() && parts.size() <= kMaxGroup;

@@ -19,8 +19,8 @@ struct HostRemoval {
   // By a VM's name, the host on which it is to be recorded. The others are deleted.
   std::map<std::string, std::string> heirs;
   std::vector<Condition> grounds;  // What must still hold of other hosts.
-  // Its copies whose names are on record for other VMs. They end too, if it returns.
-  std::vector<records::Vm> namesakes;
+  // Its copies of VMs that have no record. They end too, if it returns.
+  std::vector<records::Vm> unrecorded;
 };
 
 // Forgets the host with its VMs and templates, and takes its next incarnation, so that an agent

@@ -65,13 +65,15 @@ def test_if_both_run_then_both_are_listed_and_either_can_be_deleted(cluster, web
     cluster.assert_no_leaks()
 
 
-def test_deleting_the_host_of_the_unrecorded_one_gives_that_vm_up(cluster):
+@pytest.mark.parametrize("rest", [["a"], []], ids=["the-other-runs", "the-other-is-deleted"])
+def test_deleting_the_host_of_the_unrecorded_one_gives_that_vm_up(cluster, rest):
     run_two_of_one_name(cluster)
     b = cluster.hosts["b"]
     b.kill_agent(signal.SIGTERM)
+    if not rest:
+        cluster.cli("vm", "delete", "v", "--host", "a")
     losses = cluster.cli("host", "delete", "b", "--force")
     assert losses["lost_vms"] == ["v"] and not losses.get("discarded_copies")
-    assert [vm["host"] for vm in cluster.cli("vm", "list")] == ["a"]
+    assert [vm["host"] for vm in cluster.cli("vm", "list")] == rest
     b.start()
     wait_until(lambda: b.copies() == 0, "its VM to end")
-    cluster.cli("vm", "delete", "v")

@@ -44,8 +44,8 @@ Result<bool> agent_runs(const Client& client, const std::string& name) {
 // What is left of a host in the registry.
 struct Estate {
   std::vector<records::Vm> vms;
-  std::vector<records::Vm> namesakes;  // Its copies whose names are on record for other VMs.
-  std::vector<std::string> to_close;   // Migrations.
+  std::vector<records::Vm> unrecorded;  // Its copies of VMs that have no record.
+  std::vector<std::string> to_close;    // Migrations.
   // By uid and by the epoch in which a migration has left the VM on this host: the other end, which
   // cannot be asked, and may have the only copy. In any other epoch the VM has been revived or has
   // moved since, and that copy is out of date.
@@ -120,7 +120,7 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
 // Those that are stopped, or have no record. The registry has a finding of a copy from the moment
 // that it orders it stopped, and the host's figures may come later or never.
 Result<std::set<std::string>> copies_on(const Client& client, const std::string& host,
-                                        std::vector<records::Vm>& namesakes) {
+                                        std::vector<records::Vm>& unrecorded) {
   ASSIGN_OR_RETURN(const Snapshot said,
                    client.store().read({KeyRange::under(keys::finding_on(host)),
                                         KeyRange::only(keys::figures(host))}));
@@ -131,7 +131,7 @@ Result<std::set<std::string>> copies_on(const Client& client, const std::string&
     if (!finding.ok() || finding->has_copy()) names.insert(name);
     if (!finding.ok() || !finding->has_copy()) continue;
     ASSIGN_OR_RETURN(const std::optional<records::Vm> record, client.registry().record_of(name));
-    if (record && is_namesake(finding->copy(), *record)) namesakes.push_back(finding->copy());
+    if (!record || is_namesake(finding->copy(), *record)) unrecorded.push_back(finding->copy());
   }
   return names;
 }
@@ -146,7 +146,7 @@ Result<Estate> estate_of(const Client& client, const std::string& name) {
   ASSIGN_OR_RETURN(estate.vms, registry.vms_on(name));
   std::vector<std::string>& vms = estate.losses.vms;
   for (const records::Vm& vm : estate.vms) vms.push_back(vm.name());
-  ASSIGN_OR_RETURN(const std::set<std::string> copies, copies_on(client, name, estate.namesakes));
+  ASSIGN_OR_RETURN(const std::set<std::string> copies, copies_on(client, name, estate.unrecorded));
   for (const std::string& vm : copies) {
     if (std::ranges::count(vms, vm) == 0) vms.push_back(vm);
   }
@@ -217,7 +217,7 @@ Status close(Registry& registry, const std::string& id, const std::string& delet
 void tell_copies_from_losses(const Client& client, Estate& estate) {
   std::vector<std::string> others = estate.losses.vms;
   for (const records::Vm& vm : estate.vms) std::erase(others, vm.name());
-  for (const records::Vm& vm : estate.namesakes) std::erase(others, vm.name());
+  for (const records::Vm& vm : estate.unrecorded) std::erase(others, vm.name());
   std::vector<std::string>& copies = estate.losses.copies;
   const Result<std::vector<Sighting>> sightings = look_for_names(client, others);
   if (!sightings.ok()) copies = others;
@@ -249,7 +249,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
 
   HostRemoval removal{name, client.operator_name(), before.revision, generation_in(before).id(),
                       estate.vms};
-  removal.namesakes = estate.namesakes;
+  removal.unrecorded = estate.unrecorded;
   if (!force) removal.grounds = estate.copies_stay;
   // A copy in quarantine goes with the host, but its VM is not lost if the heir has the record.
   for (const records::Vm& vm : estate.vms) {

@@ -43,6 +43,29 @@ def test_it_is_guarded_and_comes_back_by_itself(cluster, host, image, trouble):
     assert_gives_image(cluster, image)
 
 
+def test_one_whose_folder_cannot_be_listed_is_not_called_damaged(cluster, host):
+    file = file_of(host)
+    power_off(host)
+    refuse = ("-P", file.parent, "-e", "trace=getdents64", "-e", "inject=getdents64:error=EIO")
+    host.command[:0] = map(str, ("strace", "-Df", "-o", "/dev/null", *refuse))
+    host.start()
+    host.wait_for_log("in a listing of its folder")
+    delete = ("template", "delete", "web", "--host", "a")
+    assert "last copy" in cluster.cli.error(*delete, expect=FAILED)
+
+
+def test_an_empty_mount_point_is_not_believed_after_a_restore(cluster, host):
+    snapshot = cluster.snapshot()
+    folder = file_of(host).parent
+    power_off(host)
+    folder.rename(host.directory / "aside")
+    folder.mkdir()
+    cluster.restore(snapshot)
+    host.start()
+    cluster.await_recovery()
+    assert cluster.cli("drain", "a", expect=FAILED)["unsaved_templates"] == ["web"]
+
+
 def test_a_wiped_hosts_drain_says_how_to_give_up_what_may_be_a_last_copy(cluster, host):
     power_off(host)
     file_of(host).unlink()

@@ -1,6 +1,7 @@
 #include "agent/daemon/native_folder.h"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,6 +19,8 @@ namespace fs = std::filesystem;
 constexpr const char* kDraft = "~draft";
 // A sync shows no progress until it ends, so each has only this much to write.
 constexpr uint64_t kSliceBytes = 4 << 20;
+
+constexpr const char* kRemovalsMark = "user.caravan.removals";
 
 Result<std::vector<std::string>> files_in(const fs::path& folder) {
   std::vector<std::string> files;
@@ -204,8 +207,13 @@ Status NativeFolder::remove(const std::string& file) {
   const fs::path path = path_ / file;
   // On a read-only file system, unlink fails even for a file that is not there.
   if (::access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR)) return ok();
+  ::setxattr(path_.c_str(), kRemovalsMark, "1", 1, 0);  // Without it, more is taken for unknown.
   if (::unlink(path.c_str()) != 0) return os_error("cannot remove {}", path.string());
   return sync_folder(path_);
+}
+
+bool NativeFolder::has_seen_removals() {
+  return ::getxattr(path_.c_str(), kRemovalsMark, nullptr, 0) >= 0;
 }
 
 }  // namespace caravan

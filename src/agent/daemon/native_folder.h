@@ -24,6 +24,7 @@ class NativeFolder final : public Folder {
   Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& file) override;
+  bool has_seen_removals() override;
   std::vector<std::string> hung() const override;
 
  private:

@@ -38,6 +38,8 @@ class Folder {
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // One that is not there will do.
   virtual Status remove(const std::string& file) = 0;
+  // Whether a file is known to have been removed from it, which an unused mount point cannot show.
+  virtual bool has_seen_removals() { return true; }
   // The files whose calls have stood still for longer than on any working disk. It never blocks.
   virtual std::vector<std::string> hung() const { return {}; }
 };

@@ -97,13 +97,7 @@ Result<TemplateListing> list_template_files(Folder& folder) {
   std::ranges::sort(names);
   TemplateListing listing;
   for (const std::string& name : names) {
-    if (!by_name(name, {}) && !name.ends_with(kDisputed)) continue;
-    // A link to another of the template's files would pass for a twin, which may be removed.
-    ASSIGN_OR_RETURN(const std::vector<std::string> behind, folder.behind(name));
-    const auto is_sibling = [&](const std::string& other) {
-      return by_name(other, {}) && template_of(other) == template_of(name);
-    };
-    if (std::ranges::none_of(behind, is_sibling)) listing[template_of(name)].push_back(name);
+    if (by_name(name, {}) || name.ends_with(kDisputed)) listing[template_of(name)].push_back(name);
   }
   return listing;
 }
@@ -112,7 +106,15 @@ Result<TemplateListing> list_template_files(Folder& folder) {
 std::vector<TemplateFile> find_template_files(Folder& folder, std::span<const std::string> names) {
   std::vector<TemplateFile> found;
   for (const std::string& name : names) {
-    if (auto file = by_name(name, names)) read_label_into(folder, found.emplace_back(*file));
+    const std::optional<TemplateFile> file = by_name(name, names);
+    if (!file) continue;
+    // A link to another of these would pass for its twin, which may be removed.
+    const Result<std::vector<std::string>> behind = folder.behind(name);
+    if (!behind.ok()) {
+      found.emplace_back(*file).note_failure(behind.status());
+    } else if (std::ranges::find_first_of(*behind, names) == behind->end()) {
+      read_label_into(folder, found.emplace_back(*file));
+    }
   }
   std::ranges::stable_sort(found, {},
                            [](auto& file) { return std::pair(!file.usable(), !file.tagged); });
@@ -187,8 +189,12 @@ Status check_digest(TemplateImage& image, const std::string& digest) {
 Status glance_at_template_file(Folder& folder, const TemplateFile& file) {
   const api::TemplateFile& label = file.label;
   ASSIGN_OR_RETURN(const api::TemplateFile found, read_label(folder, file.name));
-  if (found.SerializeAsString() != label.SerializeAsString())
+  if (found.SerializeAsString() != label.SerializeAsString()) {
+    // The label of one that has never been read has only what the registry knows.
+    if (file.state == TemplateFile::State::kUnreadable && identity_of(found) == identity_of(label))
+      return error(Code::kNotFound, "it has not been found in a listing of its folder");
     return error(Code::kDataLoss, "its first page has changed");
+  }
   if (label.header().has_generated()) return ok();
   std::array<std::byte, kPageBytes> last{};
   return folder.read(file.name, offset_of(label.header().pages() - 1), last);

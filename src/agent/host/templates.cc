@@ -303,11 +303,12 @@ Result<TemplateListing> Templates::list_files() {
 }
 
 // A file is removed only after its record. So one that is on record and is not found may be on a
-// disk that is not mounted, unless the record is from a snapshot and the folder is there.
+// disk that is not mounted, unless the record is from a snapshot and files have left the folder.
 Status Templates::for_each_record(Status (TemplateRecord::*step)(), bool records_may_be_old) {
   ASSIGN_OR_RETURN(const std::vector<std::string> recorded, host_.registry.own_templates());
   const Locked locked(host_.lock);
-  const bool deleted_since = records_may_be_old && list_files().ok();
+  const bool deleted_since = records_may_be_old && list_files().ok() &&
+                             without_lock(host_, [&] { return folder_.has_seen_removals(); });
   for (const std::string& name : recorded) {
     const Turn state(*this, name);
     state->record.unsettle();

@@ -19,8 +19,7 @@ from harness.traps import stop_on_removal
 
 from .catalogue import DESTINATION, SOURCE, Fault
 from .guests import MOVER, RESIDENT, Guests
-from .history import longest_silence, silences
-from .lateness import Lateness
+from .history import longest_silence
 from .reports import (
     FINAL,
     Listing,
@@ -90,7 +89,6 @@ class Drain:
         self.guests = Guests(rig, self.random.getrandbits(32))
         self.witnesses = self.guests.witnesses
         self.strikes = []
-        self._closing = contextlib.ExitStack()
         self.listings = []  # Of the VMs: every one that anybody has seen.
         self._operator = Operator(self.look, lambda: self.status(expect=None))
         words = ("drain", source.name, "--to", destination.name, "--bandwidth", bandwidth)
@@ -118,11 +116,9 @@ class Drain:
         self.points = {role: FaultPoints(host) for role, host in self.hosts.items()}
         self._victim_pid = self.rig.vms()[self.victim]["pid"]
         self._children_before = set().union(*(host.children() for host in self.hosts.values()))
-        self._standstills = self._closing.enter_context(Lateness())
         return self
 
     def __exit__(self, *_):
-        self._closing.close()
         self._operator.stop()
         self.guests.close()
         self.command.close()
@@ -182,16 +178,6 @@ class Drain:
         self.witnesses.wait_for_service(self.movers)
         now = time.monotonic()
         return max(longest_silence(self.witnesses[vm].history(), since, now) for vm in self.movers)
-
-    def longest_wait(self, since):
-        """The same, less the time for which this process stood still, and so its clients too."""
-        self.witnesses.wait_for_service(self.movers)
-        now = time.monotonic()
-        return max(
-            end - start - self._standstills.seen(start, end)
-            for vm in self.movers
-            for start, end in silences(self.witnesses[vm].history(), since, now)
-        )
 
     def look(self, names=None):
         """The movers, or these VMs, as an operator sees them if at all. The clients are told."""

@@ -7,18 +7,18 @@ import time
 
 _INTERVAL_S = 0.02
 _USUAL_S = 0.01
-_STANDSTILL_S = 0.1
 
 
 class Lateness:
-    """Times a sleep, as an agent's tick is, and a write in any `directory`, as etcd's are."""
+    """Times a sleep, as an agent's tick is, and a write to the disk, as etcd's are."""
 
-    def __init__(self, directory=None):
+    def __init__(self, directory):
         self._directory = directory
         self._delays = []  # From when to when.
         self._stopping = threading.Event()
-        probes = (self._sleep, self._write) if directory else (self._sleep,)
-        self._threads = [threading.Thread(target=probe, daemon=True) for probe in probes]
+        self._threads = [
+            threading.Thread(target=probe, daemon=True) for probe in (self._sleep, self._write)
+        ]
 
     def __enter__(self):
         for thread in self._threads:
@@ -32,15 +32,7 @@ class Lateness:
 
     def allowance(self, start, end):
         """Twice what was seen between the two, since each host may have been held up in turn."""
-        return 2 * self._overlap(start, end, least_s=0)
-
-    def seen(self, start, end):
-        """For how long this process stood still between the two. Mere slowness does not count."""
-        return self._overlap(start, end, least_s=_STANDSTILL_S)
-
-    def _overlap(self, start, end, least_s):
-        delays = [(since, to) for since, to in self._delays[:] if to - since >= least_s]
-        return sum(max(0, min(to, end) - max(since, start)) for since, to in delays)
+        return 2 * sum(max(0, min(to, end) - max(since, start)) for since, to in self._delays[:])
 
     def _note(self, due):
         if (now := time.monotonic()) - due > _USUAL_S:

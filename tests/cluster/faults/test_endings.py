@@ -497,7 +497,7 @@ def test_guests_wait_at_home_until_etcd_is_back_and_then_commit(rig, request):
         assert "proposing" not in drain.points[DESTINATION].passed(), "leave was given"
         rig.heal()
         assert drain.wait_for_exit() == DONE
-        assert drain.longest_wait(since) <= PROMPTLY_S
+        assert drain.longest_silence(since) <= PROMPTLY_S
         assert drain.report()["shared_frames_resent"] == 0
         drain.finish()
 

@@ -72,7 +72,7 @@ def sleep_until(instant):
 def wait_until_committed(drain, since):
     """Returns the longest that a guest has been silent since then."""
     assert drain.wait_for_exit() == DONE, drain.report()
-    waited = drain.longest_wait(since)
+    waited = drain.longest_silence(since)
     assert drain.placement() == {(DESTINATION, "running")}
     assert drain.report()["shared_frames_resent"] == 0
     return waited
@@ -185,7 +185,7 @@ def test_a_silence_that_outlasts_its_patience_aborts_the_drain(drain, fault):
     assert PATIENCE_S < time.monotonic() - struck_at <= PATIENCE_S + FREE_S
     if fault != "power-off-source":
         assert drain.wait_for_exit() == ABORTED
-        assert drain.longest_wait(struck_at) <= PROMPTLY_S
+        assert drain.longest_silence(struck_at) <= PROMPTLY_S
         assert drain.placement() == {(SOURCE, "running")}
     drain.rig.heal()
     assert drain.wait_for_end()["state"] == "aborted"
@@ -203,7 +203,7 @@ def test_a_suspended_drain_ends_as_soon_as_either_agent_is_known_to_be_dead(drai
     assert drain.wait_for_end()["state"] == "aborted"
     wait_until(lambda: has_freed(drain), "the destination to free its frames")
     assert time.monotonic() - killed_at <= FREE_S
-    assert drain.longest_wait(cut_at) <= PROMPTLY_S
+    assert drain.longest_silence(cut_at) <= PROMPTLY_S
     assert drain.placement() == {(SOURCE, "running")}
     drain.rig.heal()
     drain.finish()

@@ -244,10 +244,12 @@ class Trial:
         """The victim may run at home before etcd has it back there, but its fellows may not."""
         drain = self._drain
         there = drain.hosts[DESTINATION].name
-        for since in (each.at for each in drain.strikes if each.fault.victim == DESTINATION):
+        for strike in (each for each in drain.strikes if each.fault.victim == DESTINATION):
+            since = strike.at
             back = {name: drain.first_served(name, SOURCE, since) for name in drain.movers}
             until = max([back.pop(drain.victim), *filter(math.isfinite, back.values())])
-            yield Limbo(drain.victim, there, since, until)
+            if strike.fault.lethal or math.isfinite(until):
+                yield Limbo(drain.victim, there, since, until)
             for name, until in back.items():
                 if math.isfinite(until):
                     yield Limbo(name, there, since, until, notes=("quarantined",))

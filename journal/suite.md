@@ -85,10 +85,10 @@ Somebody who had written none of them compared these tests with those of 0.1.0.
 | K97 | The fault storm | Stricter. It has every old assertion, and one more. The link is slow until the storm has come. |
 | K98 | `HeldReplyAtEachPhase` | The limit of 1,500 ms is back as an expected failure. What stops a worsening is 1,545 ms, and 1,475 for the quickest phase. |
 | K99 | Restores that give leave first | They had lost the loan without leave, whose old staging raced the 1.6 s after which a new agent resumes such VMs. `test_forgotten_loans.py` now has it. It demands the quarantine if the agent starts within 1.5 s, and stages the other order for certain. It passed 20 times of 20, and does not run sanitized. |
-| K100 | `longest_wait`, in four assertions | Looser. A standstill of the test is taken off even if the VM was silent all through it. It is stricter than at fdb27b37. |
+| K100 | `longest_wait`, in four assertions | It was looser, since a standstill of the test was taken off. They are as in 0.1.0 again. |
 | K100 | A hold that outlasts a lease | Looser, with cause, since that hold is a freeze. Nothing bounds how many trials are judged so. |
-| K100 | VMs in limbo | The fellows' excuse is narrow. But a victim that was only frozen, and never goes home, is excused without end. |
-| K100 | The guests of `test_clients.py` that come to rest | Looser, if the drain takes over 20 s. |
+| K100 | VMs in limbo | The fellows' excuse is narrow. A victim that was only frozen, and never went home, was excused without end, and no longer is. |
+| K100 | The guests of `test_clients.py` that came to rest | It was looser, if the drain took over 20 s. They work without end again. |
 | K100 | The outcomes | They have the old limits. One is expected to fail, by at most 2%. |
 | K101 | The restaged `Loan` test, and the tests of commands whose races were mended | As strict. `test_audit.py` also accepts a true answer from the source. |
 

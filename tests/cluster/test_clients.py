@@ -76,19 +76,10 @@ def test_a_paused_guest_answers_when_it_runs_again(cluster, herd):
     assert connection.read_response() == b"PONG"
 
 
-def lumenfield_that_comes_to_rest(folder):
-    """Its guests work for 20 s or more. A release build drains them in a few, but a sanitized agent
-    that is short of processors might never catch up with them."""
-    text = (SCENARIOS / "lumenfield.toml").read_text()
-    path = folder / "lumenfield.toml"
-    path.write_text(text.replace("[[guests]]\n", "[[guests]]\nmax_steps = 150000\n"))
-    return path
-
-
 @pytest.mark.sanitize
 def test_writes_before_and_during_a_drain_are_all_there_after(cluster, way):
     cluster.add_hosts("a", "b")
-    names = cluster.apply(lumenfield_that_comes_to_rest(cluster.directory), "--scale", "1/1024")
+    names = cluster.apply(SCENARIOS / "lumenfield.toml", "--scale", "1/1024")
     with Writers(cluster, names[::8]) as writers:
         cluster.cli("drain", "a", "--to", "b", "--bandwidth", "500mbit", *way)
         writers.wait_for_answers()

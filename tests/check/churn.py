@@ -50,6 +50,7 @@ FAULTS |= dict(
 ETCD_FAULTS = dict(
     member_kill=2, member_freeze=2, etcd_kill=1, etcd_freeze=2, old_disk=2, empty_disk=1
 )
+ETCD_FAULTS |= dict(member_cut=4)
 
 
 def draw(seed):

@@ -57,6 +57,9 @@ class History:
         for command in self.commands("vm", "list"):
             for vm in command["value"] if command["code"] == 0 else []:
                 life = command["lives"].get(vm["name"])
+                namesakes = [each for each in command["value"] if each["name"] == vm["name"]]
+                if vm["state"] == "lost" and any(each["state"] == "running" for each in namesakes):
+                    continue  # A restore has brought back the record of an earlier life.
                 later = [
                     each
                     for each in self.made.values()
@@ -394,6 +397,7 @@ def labels(history):
         if any(
             each["t"] < command["end"] and command["t"] < each["end"]
             for each in history.commands("vm", "delete", life=life)
+            + history.commands("host", "delete", vm["host"])
         ):
             continue
         history.promises.add(83)
@@ -647,9 +651,11 @@ def cordons(history):
             allowed = {"unreachable"} | (set() if last else {"ready"})
             for each in orders:
                 unsure = each["code"] in (4, 5) or is_in_doubt(each)
+                # A drain that leaves something on its host exits with 1, and has cordoned it.
+                done = not each["code"] or (each["value"] or {}).get("state") == "committed"
                 if each["t"] < command["end"] and (
                     each["end"] + 30 * unsure > last
-                    if unsure or not each["code"]
+                    if unsure or done
                     else each["end"] > command["t"]
                 ):
                     allowed.add("ready" if each["words"][1] == "uncordon" else "cordoned")

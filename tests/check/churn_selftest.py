@@ -261,6 +261,16 @@ SOUND += [
 SOUND += [
     lambda s: (s.command(30, "host delete b"), s.hosts(40, state="cordoned")),
     lambda s: (s.command(32, "rule create k"), s.restore(35), s.rules(45)),
+    lambda s: (
+        s.command(30, "drain c", {"state": "committed", "source_empty": False}, code=1),
+        s.command(31, "host list", [{"name": "c", "state": "cordoned"}]),
+    ),
+    lambda s: (
+        s.command(98, "vm label v0 mark=n1"),
+        s.command(99, "host delete b --force", code=1),
+        s.listing(99.1),
+    ),
+    lambda s: (s.restore(38), s.command(40, "vm list", [s.vm(host="c", state="lost"), s.vm()])),
     lambda s: s.trespass("viewer", code=1),
     lambda s: s.exit_after_deletion(started=0),
 ]

@@ -16,20 +16,34 @@ from time import monotonic as now
 
 import churn
 import drills_fleet
+import drills_ledger
+import drills_limits
 import drills_moves
+import drills_orders
 import redis
 from cluster import CAP_FRAMES, wait_for
 from faults import Faults
 from libraries import split
 from record import FINAL, HOSTS
 
-DRILLS = {each.__name__: each for each in drills_moves.DRILLS + drills_fleet.DRILLS}
+SETS = (
+    drills_moves.DRILLS + drills_fleet.DRILLS,
+    drills_limits.DRILLS,
+    drills_orders.DRILLS,
+    drills_ledger.DRILLS,
+)
+DRILLS = {each.__name__: each for drills in SETS for each in drills}
 
 
 def draw(seed):
-    names = os.environ.get("DRILLS", " ".join(DRILLS)).split()
+    names = os.environ.get("DRILLS", "").split()
+    names = names or [each.__name__ for each in SETS[seed % len(SETS)]]
     random.Random(seed).shuffle(names)
-    return {"seed": seed, "kind": "drills", "drills": names, "cap": CAP_FRAMES, "settings": []}
+    plan = churn.draw(seed) | {"kind": "drills", "drills": names, "cap": CAP_FRAMES, "settings": []}
+    plan["orders"] |= dict(
+        retire=0, revoke=0, template=0, drain=0
+    )  # For the drills with operators.
+    return plan | {"apart": 0}
 
 
 class Stage(churn.Churn):

@@ -4,13 +4,14 @@ The judge of a drill has its name. It yields a promise and whether that held.
 """
 
 import itertools
+import re
 import sys
 from pathlib import Path
 from types import SimpleNamespace
 
 import churn_judge
 from judge import describe
-from record import Record, host_at
+from record import FINAL, Record, host_at
 
 SLACK_S = 2  # For the drill's own polling and commands.
 JUDGES = {}
@@ -150,6 +151,196 @@ def roll(saw, history):
         served = history.between(life, span[0], span[-1]) if span else []
         yield 81, all(host_at(each.address) != host for each in served)
     yield 82, saw.cordoned == ["c"] and len(saw.homes) == 1
+
+
+@judges
+def loan_damage(saw, _):
+    yield 37, saw.state == "aborted" and saw.same
+
+
+@judges
+def no_link(saw, _):
+    yield 39, saw.code == 0
+
+
+@judges
+def thousand(saw, _):
+    yield 40, saw.code == 0 and saw.moved == 1000
+
+
+@judges
+def lumenfield(saw, _):
+    yield 55, saw.unshared == 3 and saw.shared == 0 and saw.moved
+
+
+@judges
+def full_source(saw, _):
+    refused = saw.code == 3 and saw.named and saw.homes == ["a"]
+    yield 41, refused or saw.code == 0 and saw.homes == ["b"]
+
+
+@judges
+def frozen_vm(saw, _):
+    if saw.state == "committed":  # It was stopped between two steps, so it could be moved.
+        return
+    yield 41, saw.state in ("aborted", "refused") and saw.named and saw.took < 10 + SLACK_S
+
+
+@judges
+def crowd(saw, _):
+    yield 62, saw.served == 4090 and saw.later == 110
+    yield 26, saw.code == 0 and saw.sent_on == 4000
+
+
+@judges
+def garbage(saw, _):
+    yield 62, not saw.hung and not saw.differ and saw.same and saw.kib < 64 << 10
+    yield 52, saw.untouched
+
+
+@judges
+def vanished(saw, _):
+    yield 62, saw.took < 180
+
+
+@judges
+def instant(saw, _):
+    yield 67, not saw.torn and saw.served and (saw.whole or saw.code)
+
+
+@judges
+def slowed(saw, _):
+    yield 67, saw.seconds_of_work > 8 - 2
+
+
+@judges
+def interrupted(saw, _):
+    yield 72, not saw.wrong and saw.home
+
+
+@judges
+def wire(saw, _):
+    yield 51, not saw.plain and saw.renewed == 0 and saw.state == "committed"
+
+
+@judges
+def figures(saw, _):
+    yield 54, saw.outcomes == [1, 1, 1] and saw.vms == saw.running == [1, 1, 0]
+    yield 54, 0.9 < saw.share_of_bytes < 1.1
+
+
+@judges
+def other_machine(saw, _):
+    yield 73, not any(saw.joined) and saw.untouched
+
+
+@judges
+def unread_log(saw, _):
+    yield 46, not any(saw.codes) and saw.alive and saw.state == "running"
+
+
+@judges
+def failed_fetch(saw, _):
+    others = set(saw.holders) - {"a"}
+    named = all(re.search(rf"\b{host}\b", saw.said) for host in others)
+    yield 80, named if saw.code else others == {"b", "c"}
+    yield 47, "a" in saw.holders and others.issuperset(saw.grown + saw.files)
+
+
+@judges
+def last_copy(saw, _):
+    yield 47, all(saw.left)
+
+
+@judges
+def rotten_file(saw, _):
+    yield 47, all(saw.codes)
+    yield 79, len(saw.problems) == 1 and "damaged" in saw.problems[0]
+
+
+@judges
+def replaced_template(saw, _):
+    yield 77, all(saw.new)
+
+
+@judges
+def placement(saw, _):
+    yield 49, saw.chosen and saw.code == 0 and saw.families == ["bb", "cc"]
+
+
+@judges
+def steered_roll(saw, _):
+    yield 50, not saw.early and saw.failed and saw.code == 0
+    yield 82, saw.rival and len(saw.paused) == 1 and saw.hooks == ["a", "a", "b", "c"]
+
+
+@judges
+def cancelled_roll(saw, _):
+    yield 82, saw.code == 0 and saw.home and saw.other == "committed"
+    yield 82, set(saw.states) == {"ready"}
+
+
+@judges
+def revoked_host(saw, _):
+    yield 84, saw.state == "aborted" and saw.took < 1 + SLACK_S and saw.home and saw.again
+
+
+@judges
+def no_certificate(saw, _):
+    yield 51, not saw.answered
+
+
+@judges
+def every_order(saw, _):
+    yield 88, not saw.unrecorded
+
+
+@judges
+def ledger(saw, _):
+    yield 3, not saw.lost and not saw.disorder
+    yield 4, not saw.executed
+
+
+@judges
+def calm_ledger(saw, history):
+    yield from JUDGES["ledger"](saw, history)
+    yield 57, not saw.broken and not saw.errors
+
+
+@judges
+def commit_ledger(saw, history):
+    yield from JUDGES["ledger"](saw, history)
+
+
+@judges
+def busy_roll(saw, history):
+    for (host, start, end), life in itertools.product(saw.hooks, history.served):
+        yield 81, all(host_at(each.address) != host for each in history.between(life, start, end))
+    for one, other in itertools.pairwise(sorted(saw.hooks)):
+        yield 50, one[0] != other[0] or one[2] < other[1]
+
+
+@judges
+def failed_orders(saw, _):
+    yield 53, not saw.changed
+
+
+@judges
+def parted_member(saw, _):
+    yield 56, not saw.stale
+    yield 76, not saw.failed and not saw.away
+
+
+@judges
+def racer(saw, _):
+    yield 1, saw.same
+
+
+@judges
+def greedy(saw, _):
+    yield 8, saw.wait < 1
+    yield 11, saw.state in FINAL
+    yield 30, saw.share_of_limit < 1.1
 
 
 def judge(record):

@@ -213,6 +213,12 @@ class Faults:
             [pid for member in facts["members"] for pid in self.cluster.pids(member)]
         )
 
+    def member_cut(self, host, peer, plan, facts):
+        """Hosts and operators still reach it, but the other members do not."""
+        (member,) = facts["members"] = self._members(1, plan)
+        others = ", ".join(IP[each] for each in MEMBERS if each != member)
+        return self.lose(member, others, both_ways=plan["choice"] % 4 > 0)
+
     def etcd_kill(self, host, peer, plan, facts):
         return self.member_kill(host, peer, plan, facts, 2 + plan["choice"] % 2)
 

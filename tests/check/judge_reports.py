@@ -31,6 +31,9 @@ def may_be_last_copy(move, death):
     episode, leave = move.episode, min(move.points(move.destination, "proposing"), default=math.inf)
     if move.each or leave == math.inf or move.ended < death["t"]:
         return True
+    giving = min(move.points(move.source, "committing"), default=math.inf)
+    if death["struck"] + 1 < min(giving, leave):  # Another move to that host has proposed.
+        return True
     if death["kind"] == "guest_kill" and death["t"] < leave:
         return True
     trouble = [

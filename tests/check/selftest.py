@@ -246,6 +246,13 @@ def crash_after_leave(sample, *points):
     sample.lose("v0", 19.94)
 
 
+def crash_beside_another_move(sample):
+    sample.abort()
+    sample.fault("host_kill", "a", 12, 23)
+    sample.add("point", 15, host="b", name="proposing")
+    sample.lose("v0", 12)
+
+
 def kill_at_home_while_lent(sample):
     sample.lend("v0", 12, 17)
     sample.fault("guest_kill", "a", 15, 15.5, vm="v0")
@@ -362,6 +369,7 @@ EXCUSED = [
         ),
     ),
     (6, lambda s: kill_on_destination(s, 21)),
+    (6, crash_beside_another_move),
     (6, lambda s: (crash_after_leave(s), s.fault("no_etcd", "b", 19, 25))),
     (6, lambda s: (lose_while_lent(s), s.fault("agent_kill", "a", 16, 17))),
     (6, lambda s: (s.silence("v2", 30, 99), s.samples("c", 29, 41, waiting=1, used=CAP))),

@@ -23,4 +23,4 @@ We did not let a cancel write the outcome `abort` itself, though that would hold
 
 **Cost.** Each migration of a roll takes one more write of the roll. Each start takes one more read by its source, to see that the id is new. The look at an emptied host takes some four more reads. We timed none of these. A forestalled id keeps an empty key for good, unless its start arrives after all.
 
-**What is left.** A late drain of a host that has no VMs opens no record, so it is not forestalled, and still sets its cordon. A roll's sets none.
+**What is left.** A late drain of a host that has no VMs opens no record, so it is not forestalled, and still sets its cordon. A roll's sets none. `test_a_drain_of_an_empty_host_that_was_called_off_sets_no_cordon` is expected to fail.

@@ -8,7 +8,7 @@ import pytest
 from harness import FAILED, REFUSED, UNSETTLED, wait_until
 from harness.gate import Gate, host_call
 from harness.intruder import etcdctl
-from test_known_defects import field
+from test_known_defects import field, known_defect, promise
 from test_last_agent import unmissed
 
 CREATION = ("vm", "create", "x", "--host", "a", "--template", "t")
@@ -74,6 +74,18 @@ def test_it_is_unsettled_if_etcd_is_silent_too(cluster):
             cluster, gate, host, host_call("find_host", b"\x01b"), *drain, expect=UNSETTLED
         )
         assert re.search("fell silent as it was asked to start a migration, m-", said)
+
+
+@known_defect("a drain with nothing to move opens no record, so nothing fences it")
+def test_a_drain_of_an_empty_host_that_was_called_off_sets_no_cordon(cluster):
+    with Gate(cluster) as gate:
+        host = add_gated_host(cluster, gate)
+        cluster.add_host("b")
+        drain = ("drain", "a", "--to", "b")
+        freeze_during(cluster, gate, host, host_call("find_host", b"\x01b"), *drain, expect=FAILED)
+        host.thaw()
+        wait_until(lambda: cluster.cli("migration", "list"), "the start to be heard")
+        promise(not host.show()["cordoned_by"], "it is cordoned after all")
 
 
 def test_a_creation_whose_record_has_no_reply_leaves_no_lost_vm(cluster):

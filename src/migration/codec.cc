@@ -36,10 +36,12 @@ Instant from_ns(int64_t ns) { return Instant{Duration(std::clamp<int64_t>(ns, 0,
 void put(protocol::Renew renew, wire::Header& out) {
   out.mutable_renew()->set_asked_ns(to_ns(renew.asked_at));
   out.mutable_renew()->set_length_ns(renew.length.count());
+  if (renew.holds) out.mutable_renew()->set_holds_ns(to_ns(*renew.holds));
 }
 
 void put(protocol::Grant grant, wire::Header& out) {
   out.mutable_grant()->set_until_ns(to_ns(grant.until));
+  out.mutable_grant()->set_asked_ns(to_ns(grant.asked_at));
 }
 
 void put(protocol::Running running, wire::Header& out) {
@@ -95,9 +97,11 @@ void encode(const protocol::PeerMessage& header, wire::Header& encoded) {
 Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t guests) {
   switch (in.kind_case()) {
     case wire::Header::kRenew:
-      return protocol::Renew{from_ns(in.renew().asked_ns()), Duration(in.renew().length_ns())};
+      return protocol::Renew{
+          from_ns(in.renew().asked_ns()), Duration(in.renew().length_ns()),
+          in.renew().has_holds_ns() ? std::optional(from_ns(in.renew().holds_ns())) : std::nullopt};
     case wire::Header::kGrant:
-      return protocol::Grant{from_ns(in.grant().until_ns())};
+      return protocol::Grant{from_ns(in.grant().until_ns()), from_ns(in.grant().asked_ns())};
     case wire::Header::kRunning: {
       ASSIGN_OR_RETURN(const GuestIndex guest, check(in.running().guest(), guests));
       return protocol::Running{guest};

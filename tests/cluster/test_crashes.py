@@ -1,16 +1,22 @@
 """A host dies or freezes in the middle of a drain, while clients write."""
 
 import contextlib
+import mmap
+import os
+import select
+import signal
 import socket
 import time
 
 import pytest
 from harness import Twins, Writers, family, listening_addresses, wait_until
+from harness.daemon import thread_states
 
 RESUME_S = 5  # P4
 FREE_S = 10  # P5
 NO_WAIT = ("--resume-within", "0")  # Otherwise a lost link only suspends the migration.
 CLIENT_TIMEOUT_S = 0.2  # A frozen host does not break its connections.
+FORWARDING_S = 0.05  # Well within the shortest lease.
 
 
 def send_ping(address):
@@ -58,22 +64,32 @@ def test_guests_outlive_the_destination(make_cluster, tmp_path, mode, fault, sha
 @pytest.mark.sanitize
 @pytest.mark.parametrize("fault", ["freeze", "kill_agent", "freeze_agent"])
 def test_a_lent_guest_serves_nothing_after_its_lease(cluster, herd, fault):
+    """Its process wakes with a forwarded write in its queue, and no agent to stop it."""
     b = cluster.hosts["b"]
     home = cluster.vms()["web-0"]
     id = cluster.begin_slow_drain("--mode", "postcopy", *NO_WAIT)
     pid = wait_until(lambda: process_on_loan(cluster, home), "the guest to be lent")
     away = listening_addresses()[pid]
-    connection = send_ping(home["address"])
-    assert connection.recv(100) == b"+PONG\r\n"
+    with open(b.show()["store_path"], "rb") as store:
+        frames = mmap.mmap(store.fileno(), 0, prot=mmap.PROT_READ)
     assert answer_to(send_ping(away)) == b""
+    connection = socket.create_connection(home["address"].split(":"), timeout=FREE_S)
+    connection.sendall(b"SET 1 in-time\n")  # The next write to that page needs no agent.
+    assert connection.recv(100) == b"+OK\r\n"
 
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: thread_states(pid) <= {"T"}, "the process to stop")
+    connection.sendall(b"SET 1 after-the-lease\n")
+    time.sleep(FORWARDING_S)
     getattr(b, fault)()
-    connection.sendall(b"*1\r\n$4\r\nPING\r\n")
-    assert answer_to(connection) == b"+PONG\r\n"
-    with contextlib.suppress(ConnectionError):  # Its process may have ended.
-        late = send_ping(away)
-        b.thaw()
-        assert answer_to(late) == b""
+    # Only if this test was held up for a lease, and then the copy may have brought the page.
+    home_already, _, _ = select.select([connection], [], [], 0)
+    assert answer_to(connection) == b"+OK\r\n"
+
+    with contextlib.suppress(ProcessLookupError, ConnectionError):  # Its process may have ended.
+        os.kill(pid, signal.SIGCONT)
+        assert answer_to(send_ping(away)) == b""
+    assert home_already or frames.find(b"after-the-lease") < 0
     b.thaw()
     if fault != "kill_agent":  # So short a freeze has ended the loans, but not the migration.
         assert "cancelled by" in cluster.cli("migration", "cancel", id)["reason"]

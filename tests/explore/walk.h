@@ -14,8 +14,9 @@ using namespace protocol;
 template <typename T>
 void walk(const T& value, const auto& number, const auto& deadline) {
   const auto into = [&](const auto& part) { walk(part, number, deadline); };
-  if constexpr (In<T, std::string, Duration, destination_copy::Receiving>) {
-    // No rule reads a reason, and the exploration asks for leases in place of that timer.
+  if constexpr (In<T, std::string, Duration, destination_copy::Receiving, NewestLease>) {
+    // No rule reads a reason. The exploration asks for leases in place of that timer, and never
+    // says which it holds.
   } else if constexpr (std::same_as<T, Renew>) {
     deadline(value.asked_at + value.length);
   } else if constexpr (std::same_as<T, source_copy::Copying>) {

@@ -32,29 +32,5 @@ TEST_F(KnownDefect, AnOldAddressRedirectsAfterNineMinutesInDoubt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(asker.redirects(), 1), "redirects");
 }
 
-TEST_F(KnownDefect, AGuestIsHomeWithinASecondOfACutThatFollowsASlowStart) {
-  const Names vms = make_guests(1);
-  Wire& back = world.network.wire(destination.name(), source.name());
-  const Duration latency = std::exchange(back.latency, 550ms);
-  held = every(Kind::kMap);
-  start(vms, Options::POSTCOPY);
-  ASSERT_TRUE(world.await([&] { return count(Kind::kMap) == 1; }, 5s));
-  back.latency = 50ms;
-  world.scheduler.sleep(700ms);
-  held = bulk_frames;
-  AWAIT(count(Kind::kGrant) == 1);
-  back.latency = latency;
-  AWAIT(count(Kind::kRunning) == 1);
-  world.scheduler.sleep(100ms);
-  ASSERT_LT(world.network.circuit_of(move->id)->round_trip(), 5ms);
-  ASSERT_TRUE(copy(vms[0], source).is(Standing::kLent));
-
-  violation_expected = true;
-  cut_link(1);
-  const bool in_time = live_on(source, vms, 1s);
-  ASSERT_TRUE(live_on(source, vms, kLeaseWait - 1s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
-}
-
 }  // namespace
 }  // namespace caravan::sim

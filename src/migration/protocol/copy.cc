@@ -26,7 +26,7 @@ Next on(const SendingMaps&, Built, Turn&) { return Copying{}; }
 
 Next on(Copying state, Renew renew, Turn& turn) {
   if (granted(renew) == 0s) return kStay;
-  turn.send(Grant{renew.asked_at + granted(renew)});
+  turn.send(Grant{renew.asked_at + granted(renew), renew.asked_at});
   state.granting = true;
   return state;
 }
@@ -171,7 +171,7 @@ Next on(const Building&, Built, Turn&) { return Receiving{}; }
 
 Next on(Receiving state, Tick tick, Turn& turn) {
   if (!turn.facts.peer_present() || turn.now < state.renew_at) return kStay;
-  turn.send(Renew{turn.now, tick.lease});
+  turn.send(Renew{turn.now, tick.lease, turn.facts.newest_lease.asked_at});
   return Receiving{turn.now + kRenewalInterval};
 }
 

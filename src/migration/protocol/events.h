@@ -52,8 +52,10 @@ enum class Verdict { kAborted, kRefused, kFits, kCommitted, kUnconfirmed };
 
 // Messages from one end to the other. They arrive in order, until the link is lost. A guest's loans
 // are numbered from 1, so that nothing from an earlier one counts.
-struct Renew { Instant asked_at; Duration length; };  // Only the destination reads this clock.
-struct Grant { Instant until; };
+// A grant replaces the lease before it, and is known by when it was asked for. Only the destination
+// reads that clock.
+struct Renew { Instant asked_at; Duration length; std::optional<Instant> holds; };
+struct Grant { Instant until; Instant asked_at; };
 struct Running { GuestIndex guest; };
 // A gentle recall lets the guest's last checkpoint come back first.
 struct Recall { GuestIndex guest; uint32_t loan; bool gently = false; };

@@ -29,11 +29,22 @@ void note(const Event& event, Signs& signs) {
     signs.unanswered = without(std::move(signs.unanswered), answered->guests);
 }
 
+// A destination that holds the newest lease has given up the earlier ones, which may have been
+// longer.
+void note(const Renew& renew, Facts& facts, Instant now) {
+  if (granted(renew) == 0s) return;
+  NewestLease& newest = facts.newest_lease;
+  if (renew.holds && renew.holds == newest.asked_at) facts.lease_end = newest.surely_over_at;
+  newest = {renew.asked_at, now + granted(renew) + kLeaseSlack};
+  facts.lease_end = std::max(facts.lease_end, newest.surely_over_at);
+}
+
 void note(const Event& event, Facts& facts, Instant now) {
-  if (const auto* renew = std::get_if<Renew>(&event); renew != nullptr && granted(*renew) > 0s)
-    facts.lease_end = std::max(facts.lease_end, now + granted(*renew) + kLeaseSlack);
-  if (const auto* grant = std::get_if<Grant>(&event))
+  if (const auto* renew = std::get_if<Renew>(&event)) note(*renew, facts, now);
+  if (const auto* grant = std::get_if<Grant>(&event)) {
     facts.lease_end = std::min(grant->until, now + kLongestLease);
+    facts.newest_lease.asked_at = grant->asked_at;
+  }
   facts.peer_failing |= is<Failing>(event);
   facts.dead_there = with(std::move(facts.dead_there), dead_named_by(event));
   if (const auto* limit = std::get_if<StallLimit>(&event)) facts.max_stall = limit->max_stall;

@@ -27,6 +27,18 @@ TEST(Protocol, AGuestResumesAtHomeOnlyOnceTheLongestLeaseThatWasGrantedIsOver) {
   EXPECT_TRUE(source.suspended());
 }
 
+TEST(Protocol, ALongLeaseCountsUntilTheDestinationHoldsTheNewest) {
+  SourceProtocol source = copying();
+  step(source, Renew{at(1s), 400ms}, 10s);
+  step(source, Renew{at(1010ms), kLongestLease}, 10010ms);
+  step(source, Renew{at(1020ms), 400ms, /*holds=*/at(1s)}, 10020ms);
+  step(source, Renew{at(1030ms), 400ms, /*holds=*/at(1010ms)}, 10030ms);
+  EXPECT_EQ(source.state().facts.lease_end, at(10010ms + kLongestLease + kLeaseSlack));
+  // The grant that answers this may be lost, so the one that it holds counts on.
+  step(source, Renew{at(1040ms), 100ms, /*holds=*/at(1030ms)}, 10040ms);
+  EXPECT_EQ(source.state().facts.lease_end, at(10430ms + kLeaseSlack));
+}
+
 TEST(Protocol, NoGrantIsBelievedBeyondTheLongestLease) {
   DestinationProtocol destination(kTerms);
   step(destination, Grant{at(1h)}, 10s);

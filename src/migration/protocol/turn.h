@@ -63,13 +63,21 @@ struct Signs {
   Guests unanswered;  // On the destination: they have shown no life since they were called.
 };
 
+// The last that this end has granted, or been granted.
+struct NewestLease {
+  std::optional<Instant> asked_at;
+  Instant surely_over_at{};  // On the source.
+};
+
 // What every machine may read.
 struct Facts {
   link::State link;
   // The first reason to give up, which may have to wait for a round.
   std::optional<GiveUp> trouble;
-  // On the destination, the end of the newest lease. On the source, when that is surely over.
+  // On the destination, the end of the newest lease. On the source, when every lease that the
+  // destination may hold is surely over.
   Instant lease_end{};
+  NewestLease newest_lease;
   bool peer_failing = false;  // It has said so.
 
   Duration max_stall{};

@@ -225,7 +225,9 @@ def test_a_source_may_lose_power_as_soon_as_it_says_committed(rig, request, grou
             drain.command.start()
             assert drain.wait_for_exit() == DONE
         struck_at = drain.strike(FAULTS["power-off-source"]).at
-        drain.look()  # A client that has asked nothing since the commit has not been sent on.
+        # A client that has asked nothing since the commit has not been sent on. One look must do.
+        listed = {name: (vm["host"], vm["state"]) for name, vm in drain.look().items()}
+        assert listed == dict.fromkeys(drain.movers, (drain.hosts[DESTINATION].name, "running"))
         assert drain.longest_silence(struck_at) <= RESUME_S
         assert drain.placement() == {(DESTINATION, "running")}
         drain.rig.heal()

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from harness import ABORTED, DONE, PAGE, wait_until
-from test_known_defects import Defect, known_defect, promise
+from test_known_defects import known_defect, promise
 
 from .catalogue import DESTINATION, FAULTS, MODES, MOMENTS, SOURCE
 from .drain import FEW, STREAMS, Drain
@@ -69,18 +69,12 @@ def sleep_until(instant):
     time.sleep(max(0, instant - time.monotonic()))
 
 
-def wait_until_committed(drain, since):
-    """Returns the longest that a guest has been silent since then."""
-    assert drain.wait_for_exit() == DONE, drain.report()
-    waited = drain.longest_silence(since)
-    assert drain.placement() == {(DESTINATION, "running")}
-    assert drain.report()["shared_frames_resent"] == 0
-    return waited
-
-
 def assert_commits(drain, since):
     """Returns the report. No guest has been silent for long since then."""
-    assert wait_until_committed(drain, since) <= PROMPTLY_S
+    assert drain.wait_for_exit() == DONE, drain.report()
+    assert drain.longest_silence(since) <= PROMPTLY_S
+    assert drain.placement() == {(DESTINATION, "running")}
+    assert drain.report()["shared_frames_resent"] == 0
     return drain.report()
 
 
@@ -213,9 +207,6 @@ def test_a_suspended_drain_ends_as_soon_as_either_agent_is_known_to_be_dead(drai
 @pytest.mark.parametrize("rate", ["200kbit", "2mbit"])
 def test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle(rig, request, mode, rate):
     """They write 20 Mbit/s between them, all of which a loan must send back."""
-    if (rate, mode) == ("200kbit", "postcopy"):
-        reason = "in some runs a client waits for just over a second"
-        request.applymarker(pytest.mark.xfail(strict=False, raises=Defect, reason=reason))
     with Drain(rig, MODES[mode], request.node.name, SLOW) as drain:
         # On so slow a link the default lends nothing before the end.
         assert drain.run_to(MOMENTS["copying" if mode == "auto" else "lent"])
@@ -225,9 +216,8 @@ def test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle(rig, request, mod
         while drain.command.running() and time.monotonic() < since + 8:
             time.sleep(0.1)
         rig.heal()
-        waited = wait_until_committed(drain, since)
+        assert_commits(drain, since)
         drain.finish()
-    promise(waited <= PROMPTLY_S, f"a client waited for {waited:.2f} s")
 
 
 @known_defect("handshakes, padding and new calls each fill it for seconds")

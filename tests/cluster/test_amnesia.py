@@ -162,7 +162,7 @@ def test_of_two_copies_in_quarantine_either_will_do(cluster, chosen, other):
 @pytest.mark.parametrize("source_knows", [True, False], ids=["kept", "in-doubt"])
 def test_a_commit_that_etcd_forgets_leaves_one_copy_running(cluster, tmp_path, source_knows):
     """A source that saw the commit is safe even if the operator skips the guide's first step."""
-    a = cluster.add_host("a")
+    a = cluster.add_host("a", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     apply_herd(cluster)
     herd = sorted(cluster.vms())
@@ -173,8 +173,9 @@ def test_a_commit_that_etcd_forgets_leaves_one_copy_running(cluster, tmp_path, s
     os.kill(b.pid, signal.SIGCONT)
     has_won()
     if source_knows:
+        has_heard = a.stop_at("reclaiming")
         os.kill(a.pid, signal.SIGCONT)
-        wait_until(lambda: "etcd says commit" in a.log(), "a to hear of it")
+        has_heard()
     a.kill_agent()
     os.kill(b.pid, signal.SIGCONT)
     wait_until(lambda: cluster.placement() == {("b", "running")}, "b to take over")

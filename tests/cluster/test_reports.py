@@ -48,7 +48,7 @@ def test_a_drain_whose_destination_dies_as_it_wins_does_not_exit_0(cluster):
         b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
         apply_herd(cluster)
         reached = b.stop_at("won")
-        # The source would take the VMs back only half a second after the command has given up.
+        # Otherwise the source would take the VMs back before the command gives up.
         gate.close_at(host_call("list_arrivals"))
         _, result = in_background(cluster, *DRAIN)
         reached()
@@ -62,15 +62,21 @@ def test_a_drain_whose_destination_dies_as_it_wins_does_not_exit_0(cluster):
         assert cluster.placement() == {("a", "running")}
 
 
+def stop_both_as_the_commit_wins(cluster, a, b):
+    """Or `a` would take the VMs back at the end of their lease."""
+    reached = b.stop_at("won", also=[a])
+    with cluster.cli.daemon(cluster.directory / "drain", *DRAIN, "--detach"):
+        reached()
+
+
 def test_without_the_source_a_commit_is_unconfirmed_until_the_destination_has_its_say(
     cluster, hosts
 ):
     a, b = hosts
-    reached = b.stop_at("won")
-    id = cluster.begin(*DRAIN)
-    reached()
+    stop_both_as_the_commit_wins(cluster, a, b)
     a.kill_agent()
     b.kill()
+    (id,) = (each["id"] for each in cluster.cli("migration", "list"))
     for status in (cluster.migration(id), *cluster.cli("migration", "list")):
         assert (status["state"], status["committed_vms"]) == ("unconfirmed", [])
     for verb in ("watch", "cancel"):
@@ -95,11 +101,10 @@ def test_without_the_source_a_commit_is_unconfirmed_until_the_destination_has_it
 
 def test_a_commit_that_both_hosts_die_with_is_not_called_committed(cluster, hosts):
     a, b = hosts
-    reached = b.stop_at("won")
-    id = cluster.begin(*DRAIN)
-    reached()
+    stop_both_as_the_commit_wins(cluster, a, b)
     a.kill()
     b.kill()
+    (id,) = (each["id"] for each in cluster.cli("migration", "list"))
     a.start()
     assert cluster.cli("migration", "watch", id, expect=UNSETTLED)["state"] == "unconfirmed"
     assert cluster.placement() == {("b", "unknown")}

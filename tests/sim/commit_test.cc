@@ -58,12 +58,13 @@ TEST_F(Commit, ADestinationThatDiesAsItWinsIsNeverCalledCommittedAndNeedsNoOpera
   start(vms, Options::POSTCOPY);
   ASSERT_TRUE(write(vms[0], 0));
   ASSERT_TRUE(await_commit());
+  const Time died_at = world.scheduler.now();
   destination.kill_agent();
   destination.crash();
   AWAIT(report().state() == api::Migration::UNCONFIRMED);
   EXPECT_THAT(report().committed_vms(), testing::IsEmpty());
 
-  EXPECT_TRUE(live_on(source, vms, 2s));
+  EXPECT_TRUE(live_on(source, vms, died_at + 1s - world.scheduler.now()));
   EXPECT_EQ(finish(), api::Migration::ABORTED);
   EXPECT_THAT(move->ending->committed_vms(), testing::IsEmpty());
   EXPECT_TRUE(read(vms[0], 0));

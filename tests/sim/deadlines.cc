@@ -256,12 +256,13 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
     late |= has_lasted(fmt::format("{} despite {}", state, fault), kResumeWithin, 1U << fault);
   }
   // If only bulk is cut, it may still be answering where it is. A new agent cannot know the lease.
-  // One that has leave needs etcd as well, and the second is not promised once a commit has won.
+  // One that has leave needs etcd as well, and the second is not promised once it is listed.
   Machine& source = *member.life->move->source;
   const auto outage = watches_.find(source.name() + " lacks etcd");
   const bool has_etcd =
       outage == watches_.end() || world_.scheduler.now() - outage->second.since > kLeaveDoubtWithin;
-  const bool can_come_home = member.round.empty() || (!won && has_etcd);
+  const bool unlisted = !won || (member.fate == Move::Fate::kUnlisted && !member.withdrawn);
+  const bool can_come_home = member.round.empty() || (unlisted && has_etcd);
   if (circuit.control_severed() && can_come_home && circuit.round_trip() < kNearby &&
       member.life->move->started_by == &source.agent())
     late |= has_lasted(state + " nearby", kResumeNearbyWithin);

@@ -50,6 +50,7 @@ struct Move {
     bool leave_accepted = false;
     Fate fate = Fate::kOpen;
     Time won_at{};
+    bool withdrawn = false;   // It has been on a list that was.
     bool ceded = false;       // It was the source that put it on the list.
     bool refused = false;     // The destination has said that it will never take it over.
     bool named_dead = false;  // The source has heard that the copy on the destination has died.

@@ -222,6 +222,7 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
     news.insert(fate);
     if (fate == Fate::kAborted) world_.custody.abort_won(move, member, caller);
     if (before == Fate::kListed && fate == Fate::kUnlisted) {
+      member.withdrawn = true;
       world_.chronicle.reach("a list was withdrawn");
     } else if (fate == Fate::kUnlisted) {
       member.won_at = world_.scheduler.now();

@@ -35,7 +35,7 @@ class SlowStart : public Stage {
 };
 
 TEST_F(SlowStart, AGuestIsHomeWithinASecondOfACutThatFollowsIt) {
-  cut_after(std::getenv("T") ? std::atoi(std::getenv("T")) * 1ms : 100ms);
+  cut_after(100ms);
   EXPECT_TRUE(live_on(source, vms, 1s));
 }
 

@@ -75,7 +75,7 @@ class Answerer {
   }
 
   Result<Event> operator()(const List& list) const {
-    if (host_.name() == terms_.destination) fault_point("confirming");
+    fault_point(host_.name() == terms_.destination ? "confirming" : "reclaiming");
     ASSIGN_OR_RETURN(const Decision decision,
                      host_.registry.list_arrivals(id_of(list.round), names_of(list.arrivals)));
     if (host_.name() == terms_.destination) fault_point("confirmed");

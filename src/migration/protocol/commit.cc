@@ -263,11 +263,21 @@ Next on(const S& state, const Abort& last_word, Turn& turn) {
 
 // After the commit.
 
+// Without a lease the guests run nowhere, so P4's second leaves no time to wait for a list. But if
+// that is over already, as after an outage of etcd, the destination gets its chance to catch up. So
+// it does if some guest could not come home.
+bool are_due_home(const Unconfirmed& state, const Turn& turn) {
+  const Duration stopped_for = turn.now - turn.facts.lease_end;
+  return stopped_for >= 0s && stopped_for < 1s &&
+         runnable(state.progress.kept, turn.look) == state.round.guests;
+}
+
 // A destination that has lost one of a whole group holds its list back, so none is worth waiting
 // for.
 Next on(Unconfirmed state, Tick, Turn& turn) {
   const bool held_back = state.round.number == 0 && turn.facts.peer_failing;
-  if (!state.list_at || (turn.now < *state.list_at && !held_back)) return kStay;
+  if (!state.list_at || (turn.now < *state.list_at && !held_back && !are_due_home(state, turn)))
+    return kStay;
   state.list_at.reset();
   return state;
 }

@@ -31,13 +31,20 @@ def strike(drain, moment, fault):
 
 def kill_destination_and_then_the_sources_agent(drain):
     """That agent has learnt of the commit, and has yet to take its guests back."""
-    source = drain.hosts[SOURCE]
-    said = len(source.log())
+    points = drain.points[SOURCE]
     assert drain.run_to(MOMENTS["won"], holds_source=True)
     drain.strike(FAULTS["kill-destination"])  # That takes long on a machine with many processes.
-    drain.points[SOURCE].release()
-    wait_until(lambda: "state=unconfirmed" in source.log()[said:], "the source to hear of it")
+    armed = points.arm("reclaiming")
+    points.release()
+    wait_until(lambda: not armed.exists() and points.holding(), "the source to hear of it")
     drain.strike(FAULTS["kill-source-agent"])
+
+
+def strike_before_the_list(drain, moment, fault):
+    """The source is held until then, since it would take its guests back at the end of the lease."""
+    assert drain.run_to(MOMENTS[moment], holds_source=True)
+    drain.strike(fault)
+    drain.points[SOURCE].release()
 
 
 def assert_taken_back(drain):
@@ -57,10 +64,8 @@ def test_guests_come_back_from_a_destination_that_fails_as_its_commit_wins(drain
     struck_at = strike(drain, "won", f"{fault}-destination")
     if fault == "isolate":
         drain.points[DESTINATION].release()
-    if fault == "kill":
-        assert_told_unconfirmed(drain)
-    else:  # The lease is over as soon as the silence is noticed.
-        assert drain.wait_for_exit() in (UNSETTLED, ABORTED)
+    assert drain.wait_for_exit() in (UNSETTLED, ABORTED)
+    assert drain.report()["committed_vms"] == []
     assert drain.longest_silence(struck_at) <= RESUME_S
     assert_taken_back(drain)
 
@@ -89,7 +94,7 @@ def test_unconfirmed_copies_outlive_the_sources_agent(drain, first):
 
 def test_unconfirmed_copies_wait_for_etcd_and_no_longer(drain):
     """Without etcd, the source cannot know that the destination has not confirmed."""
-    strike(drain, "won", "cut-source-and-etcd")
+    strike_before_the_list(drain, "won", FAULTS["cut-source-and-etcd"])
     drain.strike(FAULTS["kill-destination"])
     since = time.monotonic()
     time.sleep(RESUME_S)
@@ -103,7 +108,7 @@ def test_unconfirmed_copies_wait_for_etcd_and_no_longer(drain):
 
 def test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd(drain):
     """Its new agent has the same port for migrations, so the source need not look that up."""
-    strike(drain, "won", "cut-source-and-etcd")
+    strike_before_the_list(drain, "won", FAULTS["cut-source-and-etcd"])
     drain.strike(FAULTS["kill-destination"])
     drain.hosts[DESTINATION].start()
     drain.witnesses.wait_for_service(drain.movers, RESUME_S)
@@ -188,8 +193,7 @@ def test_a_drain_whose_guests_both_hosts_have_lost_does_not_succeed(drain):
 
 
 def test_a_destination_that_has_lost_a_guest_and_its_source_keeps_the_rest(drain):
-    assert drain.run_to(MOMENTS["confirming"])
-    drain.strike(OUTAGES["kill"])
+    strike_before_the_list(drain, "confirming", OUTAGES["kill"])
     drain.points[DESTINATION].release()
     drain.strike(FAULTS["kill-destination-guest"])
     time.sleep(RESUME_S)

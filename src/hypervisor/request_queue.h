@@ -32,14 +32,15 @@ class RequestQueue {
 
   // On the source.
 
-  // From now on the paused guest's requests are queued, so many at a time. Returns where its
-  // replies stand.
-  virtual Excerpt lend(uint32_t most_requests) = 0;
+  // From now on the paused guest's requests are queued. Returns where its replies stand.
+  virtual Excerpt lend() = 0;
   // From that offset on, or from the first that is unanswered. The guest signals when there is more
   // to say.
   virtual Excerpt requests(uint64_t offset, size_t most_bytes) const = 0;
   // Since when its clients' oldest request has waited, if any in the queue is unanswered.
   virtual std::optional<Instant> waiting_since() const = 0;
+  // What those that are unanswered, and their replies, may come to.
+  virtual size_t waiting_bytes() const = 0;
   // The guest stays on the destination, and no other request has been executed or ever will be. So
   // those can be redirected. Without this call, their connections are closed.
   virtual Status take_last_replies(const Excerpt& replies) = 0;

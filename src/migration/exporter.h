@@ -50,6 +50,8 @@ class Exporter {
   policy::Guests take_recalls() { return std::exchange(recalls_, {}); }
   // The guests that should pause for their handover now.
   policy::Guests due(bool may_hand_over);
+  double link_bytes_per_s() const { return situation_.link.pages_per_s * kPageBytes; }
+  void note_clients_outrun_link() { situation_.clients_outrun_link = true; }
   bool lends() const { return planner_.lends(situation_); }
   // Call it whenever the guest's loan has come to a new state.
   void follow(GuestIndex guest);

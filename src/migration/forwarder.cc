@@ -15,11 +15,9 @@ constexpr Duration kLongestWaitNearby = 1s - 2 * kLeaseSlack;
 
 // Leases and fetched pages take the same lane.
 constexpr int64_t kMostMessageBytes = 32 * kKiB;
-constexpr int64_t kMostCreditBytes = 256 * kKiB;
 
-// Of one guest, on their way at once. The replies to few make no checkpoint late.
-constexpr uint32_t kMostRequests = 1024;
-constexpr uint32_t kFewRequests = 4;
+// Requests swamp a loan if they have waited for so long, and need the link for as long again.
+constexpr Duration kSwampedAfter = 300ms;
 
 }  // namespace
 
@@ -30,8 +28,7 @@ void Forwarder::lend(GuestIndex guest, wire::Handover::Guest& handover) {
   if (!handover.on_loan() || group_[guest]->paused()) return;
   state.loan = handover.loan();
   state.lent_at = source_.now();
-  *handover.mutable_replies() =
-      to_wire(group_[guest]->lending()->queue().lend(was_stuck_ ? kFewRequests : kMostRequests));
+  *handover.mutable_replies() = to_wire(group_[guest]->lending()->queue().lend());
   guest_signalled(guest);
 }
 
@@ -49,25 +46,27 @@ void Forwarder::on_new_link() {
 }
 
 // Nearby, one guest's wait must end before it has used up the others' leases.
-void Forwarder::tick() {
+void Forwarder::tick(double link_bytes_per_s) {
   const Instant limit = source_.now() - (source_.may_be_nearby() ? kLongestWaitNearby - kLapseGrace
                                                                  : 2 * kLongestLease);
-  was_stuck_ |= stuck_for(protocol_.state().copy, source_.now()) > kSetbackTime;
+  size_t waiting_bytes = 0;
   for (const GuestIndex guest : group_.indexes()) {
-    if (!is_away(guest)) continue;
-    Guest& state = guests_[guest];
-    const uint64_t executed = group_[guest]->lending()->queue().requests(0, 0).offset;
-    if (std::exchange(state.executed, executed) != executed) state.answered_at = source_.now();
-    if (patience_tried_since(guest) < limit) source_.tell(Overdue{guest});
+    if (waiting_since(guest)) waiting_bytes += group_[guest]->lending()->queue().waiting_bytes();
+  }
+  const bool backed_up =
+      static_cast<double>(waiting_bytes) > link_bytes_per_s * to_seconds(kSwampedAfter);
+  for (const GuestIndex guest : group_.indexes()) {
+    const Instant since = waiting_since(guest).value_or(kNever);
+    const bool swamped = backed_up && since < source_.now() - kSwampedAfter;
+    if (std::exchange(guests_[guest].swamped, swamped) && !is_away(guest))
+      clients_outrun_link_ = true;
+    if (since < limit) source_.tell(Overdue{guest});
   }
   if (!line_.empty()) source_.wake(Duty::kSendControl);
 }
 
-bool Forwarder::pack(Message& message, bool copying) {
-  const uint64_t sent = source_.bytes_sent();
-  credit_bytes_ += static_cast<int64_t>(sent - std::exchange(bytes_credited_, sent));
-  if (!copying || credit_bytes_ > kMostCreditBytes) credit_bytes_ = kMostCreditBytes;
-  if (line_.empty() || credit_bytes_ < 0 || !protocol_.state().facts.peer_present()) return false;
+bool Forwarder::pack(Message& message) {
+  if (line_.empty() || !protocol_.state().facts.peer_present()) return false;
 
   wire::Excerpts requests;
   int64_t bytes = 0;
@@ -78,7 +77,6 @@ bool Forwarder::pack(Message& message, bool copying) {
     bytes += pack(guest, kMostMessageBytes - bytes, requests);
   }
   if (requests.guests().empty()) return false;
-  credit_bytes_ -= 2 * bytes;  // They are among the bytes that will be credited.
   *message.header.mutable_requests() = std::move(requests);
   return true;
 }
@@ -134,14 +132,6 @@ std::optional<Instant> Forwarder::waiting_since(GuestIndex guest) const {
   return since ? std::optional(std::max(*since, guests_[guest].lent_at)) : std::nullopt;
 }
 
-// Clients that ask for more than the link carries would end every loan before its audit is done. So
-// in a migration that has been stuck, it is enough that the guest goes on answering a few at a
-// time.
-Instant Forwarder::patience_tried_since(GuestIndex guest) const {
-  return std::max(waiting_since(guest).value_or(kNever),
-                  was_stuck_ ? guests_[guest].answered_at : Instant{});
-}
-
 // Of the loans that can be ended.
 Duration Forwarder::longest_grant() const {
   if (!source_.may_be_nearby()) return kLongestLease;
@@ -149,8 +139,8 @@ Duration Forwarder::longest_grant() const {
   for (const GuestIndex guest : group_.indexes()) {
     const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
     if (lent == nullptr || lent->has_leave) continue;
-    if (const Instant since = patience_tried_since(guest); since != kNever)
-      longest = std::min(longest, since + kLongestWaitNearby - source_.now());
+    if (const std::optional<Instant> since = waiting_since(guest))
+      longest = std::min(longest, *since + kLongestWaitNearby - source_.now());
   }
   return longest;
 }

@@ -22,9 +22,8 @@ class Forwarder {
   void lend(GuestIndex guest, wire::Handover::Guest& handover);
   void guest_signalled(GuestIndex guest);
   void on_new_link();
-  void tick();
-  // While the copy has pages left, requests get no more than half of the link.
-  bool pack(Message& message, bool copying);
+  void tick(double link_bytes_per_s);
+  bool pack(Message& message);
 
   Status take_last_replies(const wire::Excerpts& replies);
   bool awaits_last_replies() const;  // To close the link now would break requests.
@@ -33,6 +32,8 @@ class Forwarder {
   std::optional<Instant> waiting_since(GuestIndex guest) const;
   // A guest comes home only when the last lease is over, so none may outlast its clients' patience.
   Duration longest_grant() const;
+  // A loan has ended while requests were waiting for more than the link carries. Another would too.
+  bool clients_outrun_link() const { return clients_outrun_link_; }
 
  private:
   struct Guest {
@@ -40,13 +41,11 @@ class Forwarder {
     Instant lent_at{};
     uint64_t sent = 0;          // Of its requests.
     uint64_t replies_told = 0;  // The destination knows that its clients have had these.
-    uint64_t executed = 0;      // Of its requests, at the last tick.
-    Instant answered_at{};      // When that last grew.
+    bool swamped = false;       // At the last tick.
     bool in_line = false;
   };
 
   bool is_away(GuestIndex guest) const;
-  Instant patience_tried_since(GuestIndex guest) const;  // Or kNever.
   // Returns how many bytes of requests that has added.
   int64_t pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& requests);
 
@@ -55,9 +54,7 @@ class Forwarder {
   const Group& group_ = source_.group();
   PerGuest<Guest> guests_;
   std::deque<GuestIndex> line_;
-  bool was_stuck_ = false;
-  int64_t credit_bytes_ = 0;
-  uint64_t bytes_credited_ = 0;  // Of all that the source has sent.
+  bool clients_outrun_link_ = false;
 };
 
 }  // namespace caravan

@@ -22,7 +22,7 @@ bool Participant::produce(Lane lane, Message& message) {
     digest_bytes_ = 0;
     message.clear();
     if (produce_more(lane, message)) {
-      bytes_sent_ += message.wire_bytes();
+      bytes_sent_ += message.own_bytes();
       return true;
     }
   }
@@ -35,13 +35,17 @@ bool Participant::produce(Lane lane, Message& message) {
   } else if (!produce_more(lane, message)) {
     return false;
   }
-  bytes_sent_ += message.wire_bytes();
+  bytes_sent_ += message.own_bytes();
   return true;
 }
 
 bool Participant::produce_brief(Message& message) {
   constexpr size_t kBriefBytes = 1024;
-  return !control_.empty() && control_.front().ByteSizeLong() <= kBriefBytes &&
+  if (control_.empty()) {
+    message.clear();
+    return link_up_ && produce_requests(message);
+  }
+  return (control_.front().ByteSizeLong() <= kBriefBytes || control_.front().has_last_replies()) &&
          produce(Lane::kControl, message);
 }
 
@@ -66,7 +70,7 @@ void Participant::consume(Lane lane, const Message& message) {
   check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
   if (!link_up_ && !message.header.has_word()) return;  // A word holds for good.
   peer_took_link_ = true;
-  bytes_received_ += message.wire_bytes();
+  bytes_received_ += message.own_bytes();
   give_up_unless(receive(lane, message));
   // Many messages call for an answer. An honest peer takes them as fast as they come.
   constexpr size_t kMostQueued = 10 * size_t{Group::kMaxGuests};

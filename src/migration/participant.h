@@ -40,7 +40,8 @@ class Participant : public GuestObserver {
   // The next thing to send on a lane, if there is one. It is asked for only when the lane has room,
   // so that choices are made as late as possible.
   bool produce(Lane lane, Message& message);
-  // The same for the control lane, if the next thing is queued and small, as a heartbeat is.
+  // The same for the control lane, if the next thing is small, as a heartbeat is, or is for
+  // clients.
   bool produce_brief(Message& message);
   void consume(Lane lane, const Message& message);
   // Does a piece of background work, and returns whether there may be more.
@@ -109,6 +110,7 @@ class Participant : public GuestObserver {
   virtual Status handle(Lane lane, const Message& message) = 0;
   // What to send when no message is queued.
   virtual bool produce_more(Lane lane, Message& message) = 0;
+  virtual bool produce_requests(Message&) { return false; }
   virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
   virtual void on_new_link() {}
   virtual Duration longest_grant() const { return kLongestLease; }

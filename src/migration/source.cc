@@ -175,10 +175,13 @@ bool Source::produce_more(Lane lane, Message& message) {
     wake(Duty::kSendBulk);
   }
   if (sounding_ != Sounding::kSent) return false;
-  if (lane == Lane::kBulk) hand_over_due();
-  return (lane == Lane::kControl &&
-          forwarder_.pack(message, exporter_.sender().frames_left() > 0)) ||
-         exporter_.produce(lane, message);
+  if (lane == Lane::kBulk) {
+    hand_over_due();
+    return exporter_.produce(lane, message);
+  }
+  // They take turns, since a request may be waiting for the page that is fetched.
+  if (std::exchange(requests_turn_, !requests_turn_) && forwarder_.pack(message)) return true;
+  return exporter_.produce(lane, message) || forwarder_.pack(message);
 }
 
 void Source::on_tick(wire::Heartbeat& heartbeat) {
@@ -190,7 +193,8 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
   if (stalled()) tell(Stalled{});
   note_waits();
-  forwarder_.tick();
+  forwarder_.tick(exporter_.link_bytes_per_s());
+  if (forwarder_.clients_outrun_link()) exporter_.note_clients_outrun_link();
   for (const GuestIndex guest : guests_held(protocol_, look()))
     heartbeat.add_guests_held(raw(guest));
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);

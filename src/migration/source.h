@@ -69,6 +69,7 @@ class Source final : public Participant {
   void on_tick(wire::Heartbeat& heartbeat) override;
   // Its dial may have been under way since before the wait for a link ended.
   void on_new_link() override { link_up_ = protocol_.suspended(); }
+  bool produce_requests(Message& message) override { return forwarder_.pack(message); }
   Duration longest_grant() const override { return forwarder_.longest_grant(); }
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
@@ -114,6 +115,7 @@ class Source final : public Participant {
   // copy has begun. So the copy lets the first heartbeat after the Accept go ahead of it.
   enum class Sounding { kDue, kQueued, kSent };
   Sounding sounding_ = Sounding::kDue;
+  bool requests_turn_ = true;
 
   // For guests that stand still without a loan.
   uint64_t peers_sweeps_ = 0;

@@ -117,7 +117,8 @@ class HeapGuest final : public GuestInstance,
   bool redirected() const override { return redirected_; }
 
   // It replies unasked, with one byte.
-  Excerpt lend(uint32_t) override { return {.offset = replies_}; }
+  Excerpt lend() override { return {.offset = replies_}; }
+  size_t waiting_bytes() const override { return 0; }
   Excerpt requests(uint64_t, size_t) const override { return {}; }
   std::optional<Instant> waiting_since() const override { return std::nullopt; }
   Status take_last_replies(const Excerpt&) override { return ok(); }

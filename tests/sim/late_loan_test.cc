@@ -43,36 +43,33 @@ TEST_F(LateLoan, APageThatOnlyTheWorkloadWaitsForBreaksNoRequest) {
   EXPECT_TRUE(read(vms[0], 0));
 }
 
-// Each end of a loan voids the audit, which takes longer than their requests may wait.
-TEST_F(LateLoan, ClientsThatAskForMoreThanTheLinkCarriesDoNotKeepADrainFromEnding) {
+TEST_F(LateLoan, ClientsThatAskForMoreThanTheLinkCarriesNeitherWaitNorHoldADrainUp) {
   const Names vms = make_guests(1);
   bandwidth_bits_per_s = 2'000'000;
   bool over = false;
-  for (int client = 0; client < 8; ++client) {
+  Duration longest_wait{};
+  for (int client = 0; client < 32; ++client) {
     world.scheduler.spawn([&] {
       Copy& home = copy(vms[0], source);
       const std::shared_ptr<Socket> socket = home.connect();
       for (constexpr size_t kPipeline = 16; !over; socket->to_client.clear()) {
         for (size_t i = 0; i < kPipeline; ++i) socket->to_guest += "GET 20\n";
         home.ring();
+        const Time asked_at = world.scheduler.now();
+        const auto moved = [&] { return socket->to_client.find("-MOVED") != std::string::npos; };
         socket->changed.wait_until(
-            [&] { return socket->to_client.size() > kPipeline * kPageBytes; }, 5s);
+            [&] { return socket->to_client.size() > kPipeline * kPageBytes || moved(); }, 5s);
+        longest_wait = std::max(longest_wait, world.scheduler.now() - asked_at);
+        if (moved()) return;
         world.scheduler.sleep(10ms);
       }
     });
   }
   start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kReady) == 1);
-  Time audited_at{};
-  source.holds_thread = [&](std::string_view thread, Gap) {
-    return thread == "work" && world.scheduler.now() < audited_at;
-  };
-  const auto ended = [&] {
-    if (copy(vms[0], source).is(Standing::kResident)) audited_at = world.scheduler.now() + 3s;
-    return move->ending.has_value();
-  };
-  EXPECT_TRUE(world.await(ended, 30s, 1ms));
+  EXPECT_TRUE(world.await([&] { return move->ending.has_value(); }, 10s, 1ms));
   EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_GT(count(Kind::kReturned), 0);
+  EXPECT_LE(longest_wait, 1s);
   over = true;
   world.scheduler.sleep(6s);
 }

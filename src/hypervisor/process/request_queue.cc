@@ -37,11 +37,10 @@ void ProcessQueue::end() {
 
 // On the source.
 
-Excerpt ProcessQueue::lend(uint32_t most_requests) {
+Excerpt ProcessQueue::lend() {
   if (queue_->mode == Mode::kClosed) {
     for (Ring* ring : {&queue_->requests, &queue_->replies}) ring->consumed = ring->written.load();
   }
-  queue_->most_requests = most_requests;
   queue_->mode = Mode::kLent;
   execution_.ring();
   return {.offset = queue_->replies.written, .consumed = queue_->requests.consumed};

@@ -19,9 +19,10 @@ class ProcessQueue final : public RequestQueue {
   static void publish_replies(ClientQueue& queue);
   void end();
 
-  Excerpt lend(uint32_t most_requests) override;
+  Excerpt lend() override;
   Excerpt requests(uint64_t offset, size_t most_bytes) const override;
   std::optional<Instant> waiting_since() const override;
+  size_t waiting_bytes() const override { return queue_->waiting_bytes; }
   Status take_last_replies(const Excerpt& replies) override;
 
   void borrow(const Excerpt& replies) override;

@@ -36,7 +36,7 @@ class LentRequests : public testing::Test, public Environment, public ProcessBac
     home.vm->become(copy_state::Lent{});
     home.vm->execution().pause();
     away.vm->lending()->begin(0);
-    away.queue().borrow(home.queue().lend(1024));
+    away.queue().borrow(home.queue().lend());
     away.vm->execution().set_lease(time + 1h);
   }
 
@@ -139,7 +139,7 @@ TEST_F(LentRequests, ACommitAnswersThoseThatWereExecutedAndSendsTheRestOn) {
   // Nor does the next loan bring back what was sent on.
   home.vm->become(copy_state::Lent{});
   home.vm->execution().pause();
-  home.queue().lend(1024);
+  home.queue().lend();
   EXPECT_EQ(say("GETRANGE 1 0 0\n"), "");
   home.vm->take_residence();
   EXPECT_EQ(say(""), value('a'));

@@ -177,7 +177,7 @@ void Planner::take_step(const Situation& now) {
 
 void Planner::choose_mode(const Situation& now) {
   Mode mode = asked_;
-  if (!lends(now) || step_ > Step::kLend ||
+  if (!lends(now) || step_ > Step::kLend || now.clients_outrun_link ||
       (asked_ == Options::AUTO && loans(now) < Loans::kLong)) {
     mode = Options::PRECOPY;
   } else if (asked_ == Options::AUTO) {
@@ -282,7 +282,8 @@ bool Planner::holds_back(const Situation& now) const {
 }
 
 bool Planner::lends(const Situation& now) const {
-  return loans(now) != Loans::kNone && !(step_ == Step::kStop && can_stop(now));
+  const bool loans_fail = step_ == Step::kStop || now.clients_outrun_link;
+  return loans(now) != Loans::kNone && !(loans_fail && can_stop(now));
 }
 
 // Those that stand still together are the whole group, or else the one whose turn it is.
@@ -341,7 +342,8 @@ std::string Planner::strategy(const Situation& now) const {
     return fmt::format("{}, so VMs stop for the audit and the commit",
                        now.staging == Staging::kNone
                            ? "the source has no frames to spare for a loan"
-                           : "loans do not work on this link");
+                       : now.clients_outrun_link ? "clients ask for more than a loan can carry"
+                                                 : "loans do not work on this link");
   }
   if (mode_ == Options::POSTCOPY) return "VMs run on loan while their memory follows";
   const std::string load =

@@ -74,7 +74,8 @@ struct Situation {
   LinkFigures link;
   ReturnFigures back;
   Staging staging = Staging::kNone;
-  bool may_hand_over = true;  // A guest that left now would find a lease, and etcd.
+  bool clients_outrun_link = false;  // A loan has ended over what its clients asked for.
+  bool may_hand_over = true;         // A guest that left now would find a lease, and etcd.
   PerGuest<GuestFigures> guests;
   uint64_t footprint = 0;  // The frames of the whole group, as surveyed.
   uint32_t shares_left = 0;

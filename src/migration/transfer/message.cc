@@ -31,6 +31,14 @@ std::string tidy_text(std::string_view text) {
   return tidy;
 }
 
+size_t Message::client_bytes() const {
+  if (header.has_requests() || header.has_last_replies()) return wire_bytes();
+  size_t bytes = 0;
+  for (const wire::Checkpoints::Checkpoint& checkpoint : header.checkpoints().checkpoints())
+    bytes += checkpoint.replies().bytes().size();
+  return bytes;
+}
+
 void Message::fill_with_padding(size_t pages) {
   header.mutable_padding();
   payload.resize(pages * kPageBytes);

@@ -49,6 +49,10 @@ struct Message {
   bool can_gather = false;  // Little is waiting, so the lane may pause for more to come together.
 
   size_t wire_bytes() const { return kPrefixBytes + header.ByteSizeLong() + payload.size(); }
+  // Of those, lent guests' requests and replies. They would cross some link with no migration too,
+  // so they count neither against its bandwidth nor in its figures.
+  size_t client_bytes() const;
+  size_t own_bytes() const { return wire_bytes() - client_bytes(); }
   void fill_with_padding(size_t pages);
   void clear() {
     header.Clear();

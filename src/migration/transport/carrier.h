@@ -20,7 +20,8 @@ class Carrier {
     std::function<bool(Lane, Message&)> produce;
     std::function<void(Lane, const Message&)> consume;
     std::function<void(const Status&)> failed;  // DEADLINE_EXCEEDED is silence, and not a reset.
-    // For the control lane, while the link is over its rate: only a message that is brief.
+    // For the control lane, while the link is over its rate: only a message that is brief, or that
+    // is all its clients' (Message::client_bytes).
     std::function<bool(Message&)> produce_brief = [](Message&) { return false; };
     // More has come of a message on the control lane, kPartInterval or longer after the last call
     // or its first byte.

@@ -114,7 +114,8 @@ Status Link::receive(const Pump& pump) {
     }
     const uint64_t before = stream.bytes_read();
     RETURN_IF_ERROR(stream.read(message.header, &message.payload));
-    bytes_received_ += stream.bytes_read() - before;
+    const uint64_t bytes = stream.bytes_read() - before;
+    bytes_received_ += bytes - std::min<uint64_t>(bytes, message.client_bytes());
     if (message.header.lossy_path()) lossy_path_ = true;
     if (message.header.kind_case() != wire::Header::KIND_NOT_SET) {
       ports_.consume(pump.lane, message);
@@ -186,7 +187,7 @@ void Link::tend_bulk(const Pump& pump, Outflow& outflow) {
 Status Link::transmit(const Pump& pump, const Message& message, Compressor* compressor) {
   const std::span<const std::byte> plain = message.payload.bytes();
   const auto packed = compressor != nullptr ? compressor->compress(plain) : std::nullopt;
-  const size_t bytes = message.wire_bytes() - plain.size() + packed.value_or(plain).size();
+  const size_t bytes = message.own_bytes() - plain.size() + packed.value_or(plain).size();
   pacer_.charge(bytes, Clock::now());
   bytes_sent_ += bytes;
   payload_bytes_ += plain.size();

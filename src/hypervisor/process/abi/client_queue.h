@@ -47,7 +47,8 @@ struct ClientQueue {
   };
 
   std::atomic<Mode> mode;
-  std::atomic<uint32_t> most_requests;  // That the guest may have in it. The agent sets it.
+  // While it is lent: what its unanswered requests and their replies come to, at most.
+  std::atomic<uint32_t> waiting_bytes;
   // The guest sets it before it reads `mode`, and clears it once the reply is written.
   std::atomic<bool> executing;
   // While it is lent: since when the oldest request has waited, in it or for a place in it.

@@ -363,7 +363,6 @@ TEST(Guest, ALeftoverBehindAHeldReplyIsNotOvertakenThoughOthersReadSlowly) {
   }
   rig.run_for(0s);
   rig.control.gate.close();
-  rig.region.queue()->most_requests = 16;
   rig.region.queue()->mode = ClientQueue::Mode::kLent;
   rig.send("GET 1\r\nSET 0 old\r\n", 1);
   rig.guest->connection(1).end_input();

@@ -80,7 +80,6 @@ TEST_F(Order, AClientFromTheBacklogLosesOnlyTheWritesThatWereOvertaken) {
 TEST_F(Order, AWriteFromTheBacklogDoesNotLandOnOneThatWasQueuedOnLoan) {
   const Instant closed_at = now;
   control.gate.close();
-  region.queue()->most_requests = 16;
   region.queue()->mode = ClientQueue::Mode::kLent;
   run_for(1s);
   EXPECT_EQ(ask("SET 1 new"), "");

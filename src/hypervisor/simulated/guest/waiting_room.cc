@@ -11,6 +11,7 @@ using Mode = ClientQueue::Mode;
 
 // One client's pipeline must not keep the others waiting behind it on a slow link.
 constexpr size_t kMostBytesEach = 64 * kKiB;
+constexpr size_t kMostRequests = 1024;
 
 }  // namespace
 
@@ -30,17 +31,18 @@ void WaitingRoom::resume_loan() {
 }
 
 bool WaitingRoom::enter(Client client, Connection& connection, Instant since) {
-  if (connection.deferred_bytes() >= kMostBytesEach || entries_.size() >= queue_.most_requests)
+  if (connection.deferred_bytes() >= kMostBytesEach || entries_.size() >= kMostRequests)
     return false;
   const Request& request = *connection.request();
   const std::string bytes = to_bytes(request);
   if (!queue_.requests.has_room_for(bytes.size())) return false;
-  const Entry& entry = entries_.emplace_back(
-      Entry{queue_.requests.written, client, since, request, page_written_by(request)});
-  const bool reads = has_key(request) && !entry.page;
+  const std::optional<uint32_t> page = page_written_by(request);
+  const size_t cost = bytes.size() + (has_key(request) && !page ? kPageBytes : 0);
+  const Entry& entry =
+      entries_.emplace_back(Entry{queue_.requests.written, client, since, request, page, cost});
   queue_.waiting_since = std::min(queue_.waiting_since.load(), since);
   queue_.requests.push(entry.ticket, bytes);
-  connection.defer(bytes.size() + (reads ? kPageBytes : 0));
+  connection.defer(entry.bytes);
   return true;
 }
 
@@ -70,7 +72,12 @@ void WaitingRoom::give_up() {
 }
 
 void WaitingRoom::show_wait(Instant outside_since) const {
-  for (const Entry& entry : entries_) outside_since = std::min(outside_since, entry.since);
+  size_t bytes = 0;
+  for (const Entry& entry : entries_) {
+    outside_since = std::min(outside_since, entry.since);
+    bytes += entry.bytes;
+  }
+  queue_.waiting_bytes = static_cast<uint32_t>(bytes);
   queue_.waiting_since = outside_since;
 }
 

@@ -34,7 +34,7 @@ class WaitingRoom {
   bool hand_out(std::optional<Endpoint> moved_to);
   // Nobody can say whether the requests were executed, so their connections are closed.
   void give_up();
-  // Tells the agent of the oldest wait. Some request has waited outside since then, or kNever.
+  // Tells the agent what waits. Some request has waited outside since then, or kNever.
   void show_wait(Instant outside_since) const;
 
   // Once it is home again, inside the gate.
@@ -52,6 +52,7 @@ class WaitingRoom {
     Instant since;
     Request request;
     std::optional<uint32_t> page;  // That it writes.
+    size_t bytes;                  // Its own, and the most that a read brings back.
   };
 
   bool is_ours(ClientQueue::Mode mode) const;

@@ -132,6 +132,7 @@ void Deadlines::patrol() {
   for (const Machine& machine : world_.machines) {
     if (!world_.etcd.reliable_for(machine.name()))
       watches_[machine.name() + " lacks etcd"].since = world_.scheduler.now();
+    if (!machine.healthy()) watches_[machine.name() + " is out"].since = world_.scheduler.now();
   }
   for (const Move& move : world_.oracle.moves()) {
     if (!world_.etcd.restored()) watch_move(move);
@@ -258,11 +259,16 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
   // If only bulk is cut, it may still be answering where it is. A new agent cannot know the lease.
   // One that has leave needs etcd as well, and the second is not promised once it is listed.
   Machine& source = *member.life->move->source;
-  const auto outage = watches_.find(source.name() + " lacks etcd");
-  const bool has_etcd =
-      outage == watches_.end() || world_.scheduler.now() - outage->second.since > kLeaveDoubtWithin;
-  const bool unlisted = !won || (member.fate == Move::Fate::kUnlisted && !member.withdrawn);
-  const bool can_come_home = member.round.empty() || (unlisted && has_etcd);
+  const auto lately = [&](const char* trouble) {
+    const auto watch = watches_.find(source.name() + trouble);
+    return watch != watches_.end() &&
+           world_.scheduler.now() - watch->second.since <= kLeaveDoubtWithin;
+  };
+  // A source that has itself stood still past that second gives the destination time for its list.
+  const bool may_take_back =
+      member.fate == Move::Fate::kUnlisted && !member.withdrawn && !lately(" is out");
+  const bool can_come_home =
+      member.round.empty() || ((!won || may_take_back) && !lately(" lacks etcd"));
   if (circuit.control_severed() && can_come_home && circuit.round_trip() < kNearby &&
       member.life->move->started_by == &source.agent())
     late |= has_lasted(state + " nearby", kResumeNearbyWithin);

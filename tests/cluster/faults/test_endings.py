@@ -41,7 +41,7 @@ def kill_destination_and_then_the_sources_agent(drain):
 
 
 def strike_before_the_list(drain, moment, fault):
-    """The source is held until then, since it would take its guests back at the end of the lease."""
+    """The source is held until then, or it would take its guests back at the end of the lease."""
     assert drain.run_to(MOMENTS[moment], holds_source=True)
     drain.strike(fault)
     drain.points[SOURCE].release()

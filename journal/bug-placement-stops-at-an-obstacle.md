@@ -26,7 +26,7 @@ The silent ones get a second round, in which only the first offer waits. Neither
 - A drain to a host whose data port drops packets is refused after `--resume-within`, where it took 3 s. So is its dry run. Each silent neighbour that is passed over costs 3 s, and leaves a refused migration on record.
 - A split no longer parts clones to leave more room for growth. It warns of the tight fit instead.
 - The search is bin packing, so it is bounded. It tries every way for ten VMs and four hosts. Beyond that it can miss a split that only just fits.
-- With rules, a command asks the two hosts' agents about the VMs that rules select. A plan of the whole fleet asks only hosts that have reported a loss, so it is a second or two behind.
+- A command that a rule seems to forbid first asks the two hosts' agents which of those VMs are lost. A plan of the whole fleet asks only hosts that have reported a loss, so it is a second or two behind.
 - A host whose program is there but fails to start is still `ready`. A drain to it aborts, and says why.
 
 ## The tests

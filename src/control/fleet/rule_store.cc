@@ -82,6 +82,21 @@ Result<std::vector<records::Vm>> vms_that_may_return(Registry& registry,
   return vms;
 }
 
+Result<RuleMap> map_host(const Client& client, const std::string& host, bool without_lost) {
+  ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
+  if (rules.empty()) return RuleMap();
+  ASSIGN_OR_RETURN(const auto vms, vms_on_or_bound_for(client.registry(), host));
+  return map_rules(client, rules, vms, without_lost ? std::set{host} : std::set<std::string>());
+}
+
+// Only agents know which VMs are lost, and a turn should not wait for one unless that could matter.
+Result<std::string> obstacle_of_the_living(
+    const std::function<Result<std::string>(bool without_lost)>& find) {
+  ASSIGN_OR_RETURN(const std::string apparent, find(false));
+  if (apparent.empty()) return apparent;
+  return find(true);
+}
+
 Result<std::unique_ptr<LeasedKey>> await_turn(Store& store, const std::string& host,
                                               const GivenUp& given_up = {}) {
   constexpr Duration kPatience = 1min;
@@ -213,10 +228,7 @@ Result<RuleMap> read_rule_map(const Client& client) {
 }
 
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host) {
-  ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
-  if (rules.empty()) return RuleMap();
-  ASSIGN_OR_RETURN(const auto vms, vms_on_or_bound_for(client.registry(), host));
-  return map_rules(client, rules, vms, {host});
+  return map_host(client, host, /*without_lost=*/true);
 }
 
 Result<bool> Clearance::stands() const {
@@ -261,14 +273,18 @@ Result<Clearance> ask_clearance(const Client& client, const std::string& source,
     clearance.provisos[turn_proviso(source)] = clearance.source_turn->proof();
     if (clearance.turn) clearance.provisos[turn_proviso(destination)] = clearance.turn->proof();
     ASSIGN_OR_RETURN(clearance.provisos[kEdition], read_edition(store));
-    ASSIGN_OR_RETURN(const RuleMap here, read_rule_map(client, source));
-    const Bindings group = movers(here.on(source));
-    clearance.obstacle = why_held(group);
-    if (!clearance.obstacle.empty() || group.empty() || destination.empty()) return clearance;
-    if (!both) continue;
-    ASSIGN_OR_RETURN(const RuleMap there, read_rule_map(client, destination));
-    clearance.obstacle = there.why_barred(group, destination);
-    return clearance;
+    bool concerns_destination = false;
+    const auto find = [&](bool without_lost) -> Result<std::string> {
+      ASSIGN_OR_RETURN(const RuleMap here, map_host(client, source, without_lost));
+      const Bindings group = movers(here.on(source));
+      concerns_destination = !group.empty() && !destination.empty();
+      const std::string held = why_held(group);
+      if (!held.empty() || !concerns_destination || !both) return held;
+      ASSIGN_OR_RETURN(const RuleMap there, map_host(client, destination, without_lost));
+      return there.why_barred(group, destination);
+    };
+    ASSIGN_OR_RETURN(clearance.obstacle, obstacle_of_the_living(find));
+    if (!clearance.obstacle.empty() || !concerns_destination || both) return clearance;
   }
 }
 
@@ -277,8 +293,11 @@ Result<Clearance> ask_clearance(const Client& client, const Bindings& group,
   Clearance clearance;
   if (group.empty()) return clearance;
   ASSIGN_OR_RETURN(clearance.turn, await_turn(client.store(), host));
-  ASSIGN_OR_RETURN(const RuleMap there, read_rule_map(client, host));
-  clearance.obstacle = there.why_barred(group, host);
+  const auto find = [&](bool without_lost) -> Result<std::string> {
+    ASSIGN_OR_RETURN(const RuleMap there, map_host(client, host, without_lost));
+    return there.why_barred(group, host);
+  };
+  ASSIGN_OR_RETURN(clearance.obstacle, obstacle_of_the_living(find));
   return clearance;
 }
 

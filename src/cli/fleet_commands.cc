@@ -294,6 +294,10 @@ std::string format_end(const api::Migration& end, const Status& safe) {
   if (!safe.ok()) return fmt::format("Warning: {}.\n", message_of(safe));
   const std::string text =
       fmt::format("Migration {} from {} was {}", end.id(), end.source(), enum_name(end.state()));
+  if (!end.resolved_vms().empty()) {
+    return fmt::format("{}, and these VMs have been revived or discarded since: {}.\n", text,
+                       absl::StrJoin(end.resolved_vms(), " "));
+  }
   if (end.committed_vms().empty()) return text + ", and moved no VM.\n";
   return fmt::format("{}, and these VMs are on {}: {}.\n", text, end.destination(),
                      absl::StrJoin(end.committed_vms(), " "));

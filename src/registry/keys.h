@@ -7,6 +7,7 @@
 //   hosts/HOST/alive          there while its agent is heard: by which member; see presence.h
 //   hosts/HOST/cordoned       "no", or "by " and who ordered it, with any reason on a second line
 //   hosts/HOST/held           the id of a roll that has it in hand, whose cordon nobody may lift
+//   hosts/HOST/failed         there once it has failed in a roll that holds it to some templates
 //   hosts/HOST/bequests/UID   a VM's epoch there, when the host's deletion recorded it on a peer
 //   hosts/HOST/struck/UID     a tombstone: a deleted VM's name and epoch, until it has ended
 //   hosts/HOST/permits/NAME   while an operator has it revive that VM: the uid and recorded epoch
@@ -101,6 +102,7 @@ inline std::string tombstone(Name name, Name uid = "") { return host(name) + "st
 inline std::string permit(Name name, Name vm) { return host(name) + "permits/" + vm; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string roster(Name name) { return host(name) + "roster"; }
+inline std::string failed(Name name) { return host(name) + "failed"; }
 inline std::string removals(Name name) { return host(name) + "removals"; }
 inline std::string probed(Name name) { return host(name) + "probed"; }
 inline std::string proviso(Name name) { return hosts() + "~provisos/" + name; }

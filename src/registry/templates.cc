@@ -75,7 +75,7 @@ Result<Name> read_name(Store& store, const std::string& name, Holders holders,
   const KeyRange all = KeyRange::under(keys::template_holder(name));
   std::vector<Read> reads = Hearing::reads(host);
   for (const std::string& key : {keys::template_tag(name), keys::template_holder(name, host),
-                                 keys::incarnation(host), keys::cordoned(host)})
+                                 keys::incarnation(host), keys::cordoned(host), keys::failed(host)})
     reads.push_back({KeyRange::only(key)});
   if (holders != Holders::kNone) reads.push_back({all, 1});
   ASSIGN_OR_RETURN(Snapshot found,
@@ -113,12 +113,13 @@ Transaction recording(const Incarnation& self, const Name& read, const records::
 }
 
 // The same, with the tag that `read` has by now. A roll holds a host to the copies that it had, so
-// the tag notes any that an operator has `deleted` while a roll may be at work there.
+// the tag notes any that an operator has `deleted` while a roll may be at work there, or come back.
 Transaction recording_with_tag(const Incarnation& self, const Name& read,
                                const records::Holding& holding, const std::string& deleted = "") {
-  const bool cordoned = read.stored.value_of(keys::cordoned(self.host)).starts_with(keys::kBy);
+  const bool in_a_roll = read.stored.value_of(keys::cordoned(self.host)).starts_with(keys::kBy) ||
+                         read.stored.has(keys::failed(self.host));
   const records::TemplateTag noted =
-      note_deletion(read.tag, self.host, holding, cordoned ? deleted : "");
+      note_deletion(read.tag, self.host, holding, in_a_roll ? deleted : "");
   Transaction write = recording(self, read, holding);
   const std::string key = keys::template_tag(read.name);
   write.conditions.push_back(

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from harness import DONE, FAILED, UNSETTLED, apply_herd, wait_until
 from harness.gate import Gate, host_call
+from test_templates import file_of, flip_bit, power_off
 
 FAULT_POINTS = ("env", "CARAVAN_FAULT_POINTS=.")
 
@@ -96,7 +97,7 @@ def test_the_drain_of_a_roll_orders_no_cordon_that_could_come_late(cluster, flee
         assert not fleet.hosts_that_are("cordoned")
 
 
-def test_a_roll_says_that_its_drain_is_unconfirmed_and_gives_up_in_time(cluster, fleet):
+def roll_to_a_dying_spare(cluster, fleet):
     cluster.add_host("a")
     b = cluster.add_host("b", prefix=FAULT_POINTS)
     apply_herd(cluster)
@@ -105,9 +106,26 @@ def test_a_roll_says_that_its_drain_is_unconfirmed_and_gives_up_in_time(cluster,
     reached()
     b.kill()
     wait_until(lambda: runner.exit_code() == FAILED, "the roll to end")
+    return runner
+
+
+def test_a_roll_says_that_its_drain_is_unconfirmed_and_gives_up_in_time(cluster, fleet):
+    runner = roll_to_a_dying_spare(cluster, fleet)
     assert re.search(r"a: migration \S+ is unconfirmed", runner.log())
     assert "must not be switched off" in member(fleet.status(), "a")["reason"]
     assert fleet.hooked() == ["b"]
+
+
+def test_its_vms_are_not_called_missing_once_they_are_revived(cluster, fleet):
+    roll_to_a_dying_spare(cluster, fleet)
+    id = member(fleet.status(), "a")["migration"]
+    cluster.cli.run("migration", "cancel", id, expect=None)
+    for vm in wait_until(lambda: cluster.migration(id)["quarantined_vms"], "the quarantine"):
+        cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    cluster.outcome(id)
+    cluster.add_host("c")
+    cluster.cli("fleet", "retry", "a")
+    assert cluster.cli("fleet", "resume")["state"] == "done"
 
 
 def test_a_roll_ends_beside_a_quarantine(cluster, fleet):
@@ -197,6 +215,35 @@ def test_a_template_that_is_deleted_during_a_hook_is_not_lost(cluster, fleet, fa
     held.unlink()
     wait_until(lambda: not runner.running(), "the roll to end")
     assert fleet.status()["state"] == "done"
+
+
+def test_nor_is_one_that_is_deleted_between_an_uncordon_and_a_retry(cluster):
+    cluster.add_host("a")
+    cluster.cli("template", "create", "old", "--host", "a", "--size", "1MiB")
+    fails_once = f"! mkdir {cluster.directory}/once"
+    cluster.cli("fleet", "roll", "--no-restart", "--exec", fails_once, expect=FAILED)
+    cluster.cli("host", "uncordon", "a")
+    cluster.cli("template", "delete", "old", "--host", "a", "--force")
+    cluster.cli("fleet", "retry", "a")
+    assert cluster.cli("fleet", "resume")["state"] == "done"
+
+
+def test_but_the_removal_of_a_damaged_file_hides_no_loss(cluster, fleet):
+    host = cluster.add_host("a")
+    image = cluster.directory / "image"
+    image.write_bytes(os.urandom(1 << 20))
+    cluster.cli("template", "create", "web", "--host", "a", "--from", image)
+    held = fleet.hold("a")
+    runner = fleet.roll()
+    wait_until(fleet.hooked, "the hook")
+    power_off(host)
+    flip_bit(file_of(host), 200_000)
+    host.start()
+    wait_until(lambda: b"damaged" in cluster.cli.run("template", "list").stdout, "the verdict")
+    cluster.cli("template", "delete", "web", "--host", "a")
+    held.unlink()
+    wait_until(lambda: not runner.running(), "the roll to end")
+    assert "last copy of template web" in member(fleet.status(), "a")["reason"]
 
 
 def test_a_retry_finds_the_roll_of_its_host_behind_a_later_one(cluster, fleet):

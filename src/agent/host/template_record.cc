@@ -69,7 +69,6 @@ Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames, 
 
 Status TemplateRecord::withdraw(const std::string& digest, bool force, bool by_order) {
   records::Holding rest = shelf_.possible_copies();
-  if (by_order) rest.set_deleted(digest);
   auto& copies = *rest.mutable_copies();
   const auto own = std::find_if(copies.begin(), copies.end(),
                                 [&](auto& copy) { return copy.digest() == digest; });
@@ -85,7 +84,10 @@ Status TemplateRecord::withdraw(const std::string& digest, bool force, bool by_o
                  "delete it for good with --force",
                  host_.name(), shelf_.name(), unreadable);
   }
-  if (own != copies.end()) copies.erase(own);
+  if (own != copies.end()) {
+    if (by_order) rest.set_deleted(digest);  // A damaged file's bytes were lost, and not deleted.
+    copies.erase(own);
+  }
   return without_lock(host_, [&] { return host_.registry.report_template(rest).status(); });
 }
 

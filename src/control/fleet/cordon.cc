@@ -62,6 +62,9 @@ std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Ro
   const std::string hold = keys::held(is.name());
   const std::string ours = keys::kBy + after.started_by() + kForRoll + after.id();
   std::vector<Transaction> parts;
+  // It may be retried after an operator has lifted its cordon.
+  if (is.step() == RollHost::FAILED && is_under_way(was) && !is.templates().empty())
+    parts.push_back({.writes = {{keys::failed(is.name()), ""}}});
   if (holds(after, is) && !holds(before, was)) {
     parts.push_back({.writes = {{hold, after.id()}}});
   } else if (holds(before, was) && !holds(after, is)) {

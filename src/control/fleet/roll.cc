@@ -43,6 +43,10 @@ void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t n
   if (roll.state() == Roll::CANCELLING || (result.ok() && too_many_failed(roll))) {
     host.set_step(RollHost::PENDING);
     release(host);
+  } else if (absl::IsDataLoss(result)) {
+    // Another attempt might find the host empty, and nobody would hear of this.
+    release(host);
+    end_turn(host, RollHost::FAILED, message_of(result), now_ms);
   } else if (!result.ok()) {
     fail_attempt(roll.options(), host, message_of(result), now_ms);
   } else if (roll.options().exec().empty()) {

@@ -62,6 +62,7 @@ void RollLog::say(const std::string& subject, const std::string& text) const {
 }
 
 void RollLog::quote_hook(const std::string& host, const std::string& line) const {
+  await_room();
   write(fmt::format("{}| {}", host, line));
 }
 
@@ -69,6 +70,19 @@ std::string RollLog::line_of(const std::string& text) const {
   const std::string hosts = std::to_string(hosts_);
   return fmt::format("{} [{:>{}}/{}] {}", format_utc(unix_ms()), done_.load(), hosts.size(), hosts,
                      text);
+}
+
+// A hook can print faster than a sink that is being read takes its lines.
+void RollLog::await_room() const {
+  constexpr Duration kPatience = 5s;
+  MutexLock lock(mutex_);
+  if (unread_bytes_ < kMostBytesUnread / 2) return;
+  for (const Instant began = Clock::now(); !lags_ && unread_bytes_ > kMostBytesUnread / 4;) {
+    lags_ = Clock::now() - began > kPatience;
+    lock.unlock();
+    std::this_thread::sleep_for(1ms);
+    lock.lock();
+  }
 }
 
 void RollLog::write(const std::string& text) const {
@@ -92,6 +106,7 @@ void RollLog::pass_on() {
     sink_(line);
     lock.lock();
   }
+  lags_ = false;
 }
 
 std::vector<Deed> endings_between(const api::Roll& before, const api::Roll& after) {

@@ -16,8 +16,8 @@ namespace caravan {
 // What a runner tells its operator. Every line has the time, how many hosts are done out of how
 // many, and the host or the roll that it is about.
 //
-// The sink has a thread of its own, so a reader who stops holds nothing up but the destructor.
-// Lines that pile up beyond a limit are left out, and one says how many.
+// The sink has a thread of its own, so a reader who stops holds up only the destructor, and a
+// hook's lines for a few seconds. Lines that then pile up are left out, and one says how many.
 class RollLog {
  public:
   using Sink = std::function<void(const std::string& line)>;
@@ -35,6 +35,7 @@ class RollLog {
 
  private:
   std::string line_of(const std::string& text) const;
+  void await_room() const;
   void write(const std::string& text) const;
   void pass_on();
 
@@ -46,6 +47,7 @@ class RollLog {
   mutable std::deque<std::string> unread_ GUARDED_BY(mutex_);
   mutable size_t unread_bytes_ GUARDED_BY(mutex_) = 0;
   mutable size_t left_out_ GUARDED_BY(mutex_) = 0;  // Before the first of `unread_`.
+  mutable bool lags_ GUARDED_BY(mutex_) = false;    // Nobody waits for it until it has caught up.
   mutable Notifier more_;
   std::jthread writer_;
 };

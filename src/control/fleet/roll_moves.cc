@@ -70,6 +70,9 @@ Status RollMoves::carry_out(const std::string& source, const api::MigrationOptio
   RETURN_IF_ERROR(check_ended_safely(*status));
   const Verdict verdict = verdict_on(*status);
   if (verdict == Verdict::kDone) return ok();
+  if (verdict == Verdict::kDamaged) {
+    return error(Code::kAborted, "VMs of migration {} were revived or discarded", status->id());
+  }
   return error(verdict == Verdict::kAborted ? Code::kAborted : Code::kFailedPrecondition,
                "migration {} did not commit: {}", status->id(), status->reason());
 }

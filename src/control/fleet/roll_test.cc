@@ -294,6 +294,16 @@ TEST_F(RollTest, CountsTheWaitsForAnUnreachableHostFromWhenItWent) {
   EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
 }
 
+TEST_F(RollTest, DoesNotRetryADrainThatHasLostVms) {
+  add_site("a", 1, 1);
+  options_.set_retries(2);
+  start();
+  complete("a1");
+  end("a0", error(Code::kDataLoss, "VMs are missing"));
+  EXPECT_EQ(member("a0").step(), RollHost::FAILED);
+  EXPECT_EQ(member("a0").reason(), "VMs are missing");
+}
+
 TEST_F(RollTest, BeginsHostsOnlyInItsWindowAndLetsThemFinish) {
   constexpr int64_t kHourMs = 1h / 1ms;
   add_site("a", 0, 2);

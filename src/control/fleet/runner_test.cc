@@ -205,6 +205,20 @@ TEST_F(RollWithARunner, IsCancelledByAnOperatorWhomThatAlwaysOvertakes) {
   EXPECT_TRUE(runner_writes());
 }
 
+TEST(RollLog, LosesNoLineOfAHookThatIsFasterThanItsReader) {
+  constexpr size_t kLineBytes = 1 << 20;
+  constexpr size_t kWritten = 4 * RollLog::kMostBytesUnread / kLineBytes;
+  size_t read = 0;
+  {
+    const RollLog log([&](const std::string& line) {
+      std::this_thread::sleep_for(10ms);
+      read += line.size() / kLineBytes;
+    });
+    for (size_t i = 0; i < kWritten; ++i) log.quote_hook("a", std::string(kLineBytes, 'x'));
+  }
+  EXPECT_EQ(read, kWritten);
+}
+
 TEST(RollLog, KeepsTheLatestLinesForAReaderWhoHasStopped) {
   std::promise<void> reading_again;
   std::vector<std::string> lines;

@@ -73,8 +73,10 @@ Status check_ended_safely(const Migration& status) {
                  "see `caravan migration show {0}`: {2}",
                  status.id(), status.source(), fmt::join(status.quarantined_vms(), ", "));
   }
-  if (!status.missing_vms().empty() || !status.resolved_vms().empty())
-    return error(Code::kDataLoss, "VMs of migration {} are missing", status.id());
+  if (!status.missing_vms().empty()) {
+    return error(Code::kDataLoss, "VMs of migration {} are missing: {}", status.id(),
+                 fmt::join(status.missing_vms(), ", "));
+  }
   if (is_final(status)) return ok();
   return unsettled(
       status.source(),

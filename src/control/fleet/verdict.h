@@ -37,7 +37,7 @@ api::Migration cancel_and_await(const Client& client, api::Migration last,
 enum class Verdict { kDone, kRefused, kAborted, kDamaged, kUnsettled };
 Verdict verdict_on(const api::Migration& status);
 // DATA_LOSS if it has left VMs in quarantine or missing. An error that `is_unsettled` if it has not
-// ended.
+// ended. Copies that an operator has revived or discarded are no longer its concern.
 Status check_ended_safely(const api::Migration& status);
 
 }  // namespace caravan

@@ -40,10 +40,10 @@ def test_a_refill_takes_the_vms_that_are_left(cluster, fleet, fate):
     release()
 
     roll = wait_until(lambda: (now := fleet.status())["ended_unix_ms"] and now, "the roll's end")
-    assert (roll["state"], roll["together"]) == ("done", [])
     hosts = {name: vm["host"] for name, vm in cluster.vms().items()}
     assert hosts["oslo0-2"] != hosts["oslo1-1"] == hosts["oslo1-2"]
     assert [name for name in sorted(hosts) if hosts[name] == "far"] == strangers
+    assert roll["state"] == "done" and roll["together"] == []
 
 
 def test_a_cancelled_roll_names_the_vms_for_as_long_as_they_are_together(cluster, fleet):
@@ -66,10 +66,10 @@ def test_two_doublings_on_one_host_are_both_undone(cluster, fleet):
     groups = fleet.groups()
     only_the_first_fails = f"! mkdir {cluster.directory}/failed 2>/dev/null"
     flags = ("--no-restart", "--exec", only_the_first_fails, "--max-failures", 1)
-    assert cluster.cli("fleet", "roll", *flags, expect=FAILED)["together"]
+    first_end = cluster.cli("fleet", "roll", *flags, expect=FAILED)
     cluster.cli("fleet", "retry")
     assert cluster.cli("fleet", "resume")["state"] == "done"
-    assert fleet.groups() == groups
+    assert fleet.groups() == groups and first_end["together"]
 
 
 def test_a_roll_says_that_vms_fit_on_no_one_neighbour_and_owes_them_no_refill(cluster, fleet):
@@ -101,3 +101,23 @@ def test_a_drain_that_takes_two_attempts_doubles_nothing_up(cluster, fleet):
     cluster.cli("migration", "set", id, "--bandwidth", "100mbit", expect=None)
     fleet.wait_for("done")
     assert fleet.groups() == groups and fleet.moves() == {1: 6}
+
+
+def test_a_refill_that_leaves_vms_in_quarantine_fails_its_host(cluster, fleet):
+    for name in "ab":
+        cluster.add_host(name, prefix=("env", "CARAVAN_FAULT_POINTS=."))
+        cluster.cli("template", "create", "web", "--host", name, "--size", "1MiB")
+        cluster.cli("vm", "create", f"of-{name}", "--host", name, "--template", "web")
+    held = {name: fleet.hold(name) for name in "ab"}
+    runner = fleet.roll("--backoff", "100ms")
+    held.pop(wait_until(fleet.hooked, "the first hook")[0]).unlink()
+    (name,) = wait_until(lambda: fleet.hooked()[1:], "the second hook")
+    last = cluster.hosts[name]
+    reached = last.stop_at("confirmed")
+    held[name].unlink()
+    reached()
+    last.kill()
+    last.start()
+    wait_until(lambda: not runner.running(), "the roll to end")
+    assert (runner.exit_code(), fleet.steps()[name]) == (FAILED, "failed")
+    assert f"migration {cluster.cli('migration', 'list')[-1]['id']}" in runner.log()

@@ -9,9 +9,9 @@
 #include <utility>
 
 #include "control/client/hosts.h"
-#include "control/client/unsettled.h"
 #include "control/fleet/placement.h"
 #include "control/fleet/schedule.h"
+#include "control/fleet/verdict.h"
 #include "control/fleet/window.h"
 
 namespace caravan {
@@ -300,8 +300,9 @@ void take_over(Roll& roll, const std::string& runner) {
 void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t now_ms) {
   RollHost* const member = find_host(roll, host.name());
   if (member == nullptr || !is_under_way(*member)) return;
-  if (roll.state() == Roll::CANCELLING && is_moving(*member) &&
-      (absl::IsDataLoss(result) || is_unsettled(result))) {
+  // Of a drain that is not cancelled, the next attempt sees to that.
+  const bool last_look = roll.state() == Roll::CANCELLING || member->step() == RollHost::REFILLING;
+  if (last_look && is_moving(*member) && may_have_harmed_vms(result)) {
     release(*member);
     end_turn(*member, RollHost::FAILED, message_of(result), now_ms);
   } else if (member->step() == RollHost::DRAINING) {

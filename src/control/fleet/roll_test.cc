@@ -430,6 +430,20 @@ TEST_F(RollTest, IsDoneOnceAnOperatorHasPartedTheVms) {
   EXPECT_EQ(member("a0").reason(), "");
 }
 
+TEST_F(RollTest, FailsTheHostWhoseRefillHasPartedTheVmsButHarmedThem) {
+  start_doubling();
+  while (member("a0").step() != RollHost::REFILLING) end("a0");
+  mixes_.clear();
+  end("a0", error(Code::kDataLoss, "they are in quarantine"));
+  EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
+  EXPECT_EQ(member("a0").reason(), "they are in quarantine");
+
+  must(accept_hosts(roll_, {"a0"}));
+  must(resume_roll(roll_));
+  complete("a0");
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+}
+
 TEST_F(RollTest, RefillsWithTheGroupThatNoRuleHolds) {
   start_doubling();
   rules_.add("a1", {{"vm0", "dongle", api::Rule::STAY}});

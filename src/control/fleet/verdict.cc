@@ -66,6 +66,10 @@ Verdict verdict_on(const Migration& status) {
   return is_final(status) ? Verdict::kDone : Verdict::kUnsettled;
 }
 
+bool may_have_harmed_vms(const Status& error) {
+  return absl::IsDataLoss(error) || is_unsettled(error);
+}
+
 Status check_ended_safely(const Migration& status) {
   if (!status.quarantined_vms().empty()) {
     return error(Code::kDataLoss,

@@ -39,5 +39,7 @@ Verdict verdict_on(const api::Migration& status);
 // DATA_LOSS if it has left VMs in quarantine or missing. An error that `is_unsettled` if it has not
 // ended. Copies that an operator has revived or discarded are no longer its concern.
 Status check_ended_safely(const api::Migration& status);
+// Whether it is one of those errors.
+bool may_have_harmed_vms(const Status& error);
 
 }  // namespace caravan

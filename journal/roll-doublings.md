@@ -27,4 +27,5 @@ since it is true even if no drain follows. Two groups of 1,000 VMs with the long
 - **A refill that seems not to fit is tried all the same.** Estimates err on the high side, and the refusal gives the operator the figures. The roll moves no third group to make room.
 - **A refill never joins VMs.** If its host has been given others meanwhile, it fails, and `fleet resume` plans again.
 - **The two halves of a drain that failed with `--commit each` are one group.** The first version took them for two, and parted them again. The source's recent migrations tell which VMs set out together, with no further note.
+- **When a roll ends, it erases the doublings that have left no mix.** We first kept them all. An independent check then drained one host onto the other after a roll, and `fleet status` blamed that roll.
 - **A cordoned host goes last only if its VMs fit on the smallest host before it.** Otherwise it could end with no spare that is large enough, and to leave it unserviced is worse than to move other VMs twice.

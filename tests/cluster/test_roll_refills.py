@@ -18,6 +18,11 @@ def hold_the_first_hook(fleet, *flags):
     return runner, lambda: [path.unlink() for path in held]
 
 
+def lose(cluster, name):
+    os.kill(cluster.vms()[name]["pid"], signal.SIGKILL)
+    wait_until(lambda: cluster.vms()[name]["state"] == "lost", "the VM to be lost")
+
+
 def group(host, *numbers):
     return frozenset(f"{host}-{number}" for number in numbers)
 
@@ -26,24 +31,42 @@ def group(host, *numbers):
 def test_a_refill_takes_the_vms_that_are_left(cluster, fleet, fate):
     cluster.add_host("far", flags=("--label", "site=lima"))
     cluster.cli("template", "create", "other", "--host", "far", "--size", "1MiB")
-    _, release = hold_the_first_hook(fleet, "--retries", 0)
+    runner, release = hold_the_first_hook(fleet, "--retries", 0)
+    cluster.cli("fleet", "pause")
+    release()
+    wait_until(lambda: "done" in fleet.steps().values(), "the first host")
+    runner.interrupt()
     gone = ["oslo0-0", "oslo0-1", "oslo1-0"]
     if fate == "lost":
         for name in gone:
-            os.kill(cluster.vms()[name]["pid"], signal.SIGKILL)
-            wait_until(lambda: cluster.vms()[name]["state"] == "lost", "the VM to be lost")
+            lose(cluster, name)
     else:
         cluster.cli("vm", "delete", *gone)
     strangers = gone if fate == "made again elsewhere" else []
     for name in strangers:
         cluster.cli("vm", "create", name, "--host", "far", "--template", "other")
-    release()
 
-    roll = wait_until(lambda: (now := fleet.status())["ended_unix_ms"] and now, "the roll's end")
+    roll = cluster.cli("fleet", "resume")
     hosts = {name: vm["host"] for name, vm in cluster.vms().items()}
     assert hosts["oslo0-2"] != hosts["oslo1-1"] == hosts["oslo1-2"]
     assert [name for name in sorted(hosts) if hosts[name] == "far"] == strangers
     assert roll["state"] == "done" and roll["together"] == []
+
+
+def test_a_vm_that_was_lost_before_the_roll_does_not_hold_its_refill_up(cluster, fleet):
+    fleet.add_site("oslo", full=3, spares=0, memory=ROOMY)
+    for host in cluster.hosts:
+        lose(cluster, f"{host}-0")
+    cluster.cli("fleet", "roll", "--retries", 0)
+    hosts = {vm["host"] for vm in cluster.vms().values() if vm["state"] == "running"}
+    assert hosts == set(cluster.hosts)
+
+
+def test_a_roll_that_has_ended_does_not_answer_for_a_later_drain(cluster, fleet):
+    fleet.add_site("oslo", full=2, spares=0, memory=ROOMY)
+    cluster.cli("fleet", "roll")
+    cluster.cli("drain", "oslo0", "--to", "oslo1")
+    assert fleet.status()["together"] == []
 
 
 def test_a_cancelled_roll_names_the_vms_for_as_long_as_they_are_together(cluster, fleet):

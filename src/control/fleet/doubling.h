@@ -3,7 +3,7 @@
 // Which VMs a roll has put together. It does no I/O.
 //
 // A *doubling* says only which VMs two hosts had when a drain was about to join them. That stays
-// true whether or not the drain happens, so it is never corrected or ticked off. Whether the two
+// true whether or not the drain happens, so it is never corrected. Whether the two
 // groups share a host is worked out from where their VMs are now.
 
 #include <map>

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "base/batches.h"
 #include "control/client/hosts.h"
 #include "control/client/sightings.h"
 #include "control/client/vms.h"
 #include "control/fleet/placement.h"
-#include "control/fleet/roll_store.h"
 #include "control/fleet/rule_store.h"
 #include "control/fleet/site.h"
 #include "registry/validation.h"
@@ -167,6 +167,23 @@ Result<VmNames> not_lost(const Client& client, const Records& vms) {
   return names;
 }
 
+// One for each note, in their order.
+Result<Doublings> look_up(const Client& client, const Notes& notes) {
+  ASSIGN_OR_RETURN(RecordsByName records, locate_all(client.registry(), notes));
+  VmNames mixed;
+  for (Mix& mix : mixes_of(doublings_of(notes, records))) {
+    mixed.merge(mix.brought.vms);
+    mixed.merge(mix.found.vms);
+  }
+  Records doubtful;
+  for (const std::string& name : mixed) doubtful.push_back(records.at(name));
+  ASSIGN_OR_RETURN(const VmNames living, not_lost(client, doubtful));
+  for (const std::string& name : mixed) {
+    if (!living.contains(name)) records.erase(name);
+  }
+  return doublings_of(notes, records);
+}
+
 }  // namespace
 
 Status note_doubling(const Client& client, const std::string& roll, const std::string& source,
@@ -183,19 +200,7 @@ Status note_doubling(const Client& client, const std::string& roll, const std::s
 
 Result<Doublings> read_doublings(const Client& client, const api::Roll& roll) {
   ASSIGN_OR_RETURN(const Notes notes, read_notes(client, roll));
-  ASSIGN_OR_RETURN(RecordsByName records, locate_all(client.registry(), notes));
-  VmNames mixed;
-  for (Mix& mix : mixes_of(doublings_of(notes, records))) {
-    mixed.merge(mix.brought.vms);
-    mixed.merge(mix.found.vms);
-  }
-  Records doubtful;
-  for (const std::string& name : mixed) doubtful.push_back(records.at(name));
-  ASSIGN_OR_RETURN(const VmNames living, not_lost(client, doubtful));
-  for (const std::string& name : mixed) {
-    if (!living.contains(name)) records.erase(name);
-  }
-  return doublings_of(notes, records);
+  return look_up(client, notes);
 }
 
 Status find_together(const Client& client, api::Roll& roll) {
@@ -225,6 +230,21 @@ Result<VmNames> find_refill(const Client& client, const std::string& roll,
   ASSIGN_OR_RETURN(const VmNames strangers, not_lost(client, others));
   if (strangers.empty()) return refill.vms;
   return error(Code::kFailedPrecondition, "it has been given {} meanwhile", *strangers.begin());
+}
+
+Status forget_parted(const Client& client, const StoredRoll& stored) {
+  const auto may_yet_commit = [](const api::RollHost& host) { return !host.migration().empty(); };
+  if (std::ranges::any_of(stored.roll.hosts(), may_yet_commit)) return ok();
+  ASSIGN_OR_RETURN(const Notes notes, read_notes(client, stored.roll));
+  ASSIGN_OR_RETURN(const Doublings doublings, look_up(client, notes));
+  std::vector<Write> erasures;
+  for (size_t i = 0; const auto& [key, note] : notes) {
+    if (mixes_of({doublings[i++]}).empty()) erasures.push_back(Write::erase(key));
+  }
+  for (const auto some : batches_of<Write>(erasures, Transaction::kMaxOperations / 2))
+    RETURN_IF_ERROR(
+        client.store().transact({unchanged(stored), {some.begin(), some.end()}}).status());
+  return ok();
 }
 
 Status convert_lodgers(const Client& client, api::Roll& roll) {

@@ -9,6 +9,7 @@
 
 #include "control/client/client.h"
 #include "control/fleet/doubling.h"
+#include "control/fleet/roll_store.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {
@@ -25,6 +26,10 @@ Status find_together(const Client& client, api::Roll& roll);
 // there. FAILED_PRECONDITION if it has been given other VMs.
 Result<VmNames> find_refill(const Client& client, const std::string& roll,
                             const api::RollHost& host);
+
+// Of a roll that is over, erases the doublings that have left no mix. Whoever joins those VMs
+// afterwards, it is not the roll.
+Status forget_parted(const Client& client, const StoredRoll& stored);
 
 // Stores the doublings that release 0.1.0 noted in the roll's hosts, and takes those notes out.
 Status convert_lodgers(const Client& client, api::Roll& roll);

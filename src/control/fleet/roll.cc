@@ -347,6 +347,15 @@ void excuse_deleted(Roll& roll, const std::string& host, int64_t now_ms) {
       std::min(roll.failures_forgiven(), count_hosts(roll, RollHost::FAILED)));
 }
 
+void excuse_absences(Roll& roll, const Fleet& fleet, int64_t until_ms, int64_t now_ms) {
+  for (RollHost& host : *roll.mutable_hosts()) {
+    if (host.step() != RollHost::PENDING || fleet.at(host.name()).state() != api::Host::UNREACHABLE)
+      continue;
+    const int64_t since_ms = host.absent_since_unix_ms();
+    if ((since_ms != 0 ? since_ms : now_ms) < until_ms) host.set_absent_since_unix_ms(until_ms);
+  }
+}
+
 std::vector<std::string> advance(Roll& roll, const Fleet& fleet, const RuleMap& rules,
                                  int64_t now_ms, const Surveys* surveys,
                                  const MixFinder& find_mixes) {

@@ -87,6 +87,8 @@ void put_off(api::Roll& roll, const std::string& host);
 void note_earlier_hook(api::Roll& roll, const std::string& host, const std::string& why);
 // A host that has left the fleet needs no service, so it is done, once any task of its has ended.
 void excuse_deleted(api::Roll& roll, const std::string& host, int64_t now_ms);
+// The registry has been silent, so no pending host counts as having been away before `until_ms`.
+void excuse_absences(api::Roll& roll, const Fleet& fleet, int64_t until_ms, int64_t now_ms);
 // Gives the roll's mixes as they are now, or null if that is not known yet. It is asked only once a
 // site is through. If it is empty, there are none.
 using MixFinder = std::function<const Mixes*()>;

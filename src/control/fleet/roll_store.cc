@@ -219,10 +219,12 @@ Result<Rolls> read_current_rolls(Store& store) {
   return with_hosts(store, std::move(current));
 }
 
+std::vector<Condition> unchanged(const StoredRoll& stored) {
+  return unchanged(stored.roll.id(), stored.revision, stored.head);
+}
+
 Result<bool> has_changed(Store& store, const StoredRoll& stored) {
-  ASSIGN_OR_RETURN(
-      const bool same,
-      try_write(store, {.conditions = unchanged(stored.roll.id(), stored.revision, stored.head)}));
+  ASSIGN_OR_RETURN(const bool same, try_write(store, {.conditions = unchanged(stored)}));
   return !same;
 }
 

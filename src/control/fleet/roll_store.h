@@ -45,6 +45,7 @@ Result<Rolls> with_hosts(Store& store, Rolls heads);
 Result<StoredRoll> read_roll(Store& store, const std::string& id);
 // For each site, the roll that is open there, or else its last.
 Result<Rolls> read_current_rolls(Store& store);
+std::vector<Condition> unchanged(const StoredRoll& stored);
 Result<bool> has_changed(Store& store, const StoredRoll& stored);
 
 // FAILED_PRECONDITION if another roll is open at one of its sites, or holds one of its hosts.

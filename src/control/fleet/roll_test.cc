@@ -304,6 +304,24 @@ TEST_F(RollTest, DoesNotRetryADrainThatHasLostVms) {
   EXPECT_EQ(member("a0").reason(), "VMs are missing");
 }
 
+TEST_F(RollTest, CountsNoAbsenceUntilHostsHaveHadTimeToRejoinAfterAnOutage) {
+  add_site("a", 0, 3);
+  options_.set_max_failures(2);
+  fleet_["a1"].set_state(api::Host::UNREACHABLE);
+  start();
+  fleet_["a2"].set_state(api::Host::UNREACHABLE);  // Its lease has lapsed in the outage.
+  now_ms_ += 20'000;
+  excuse_absences(roll_, fleet_, now_ms_ + 5000, now_ms_);
+  complete("a0");
+  EXPECT_EQ(count_hosts(roll_, RollHost::PENDING), 2);
+  fleet_["a1"].set_state(api::Host::READY);
+  tick();
+  complete("a1");
+  tick(5000);
+  EXPECT_EQ(member("a1").step(), RollHost::DONE);
+  EXPECT_EQ(member("a2").step(), RollHost::FAILED);
+}
+
 TEST_F(RollTest, BeginsHostsOnlyInItsWindowAndLetsThemFinish) {
   constexpr int64_t kHourMs = 1h / 1ms;
   add_site("a", 0, 2);

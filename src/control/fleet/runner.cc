@@ -34,6 +34,8 @@ using api::RollHost;
 using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kPollInterval = 250ms;
+// After an outage of the registry, for the agents to reach it and for the runner to see that.
+constexpr Duration kTimeToRejoin = 15s;
 
 static_assert(2 * kMostTurnsAtOnce + kMostIdleChanges <= kMostHostsAtOnce);
 
@@ -142,6 +144,7 @@ class Runner {
     ASSIGN_OR_RETURN(const bool stored, store(std::move(next)));
     if (!stored) return true;
     in_charge_ = true;
+    if (is_over(roll)) forget_parted(client_, stored_).IgnoreError();  // It only trims reports.
     for (auto& [host, moves] : moves_) moves.note_stored(*find_host(stored_.roll, host));
     // Hosts whose own agents have just said, under their certificates, that they are empty.
     std::set<std::string> emptied;
@@ -233,6 +236,10 @@ class Runner {
     for (const std::string& name : view_.deleted) excuse_deleted(next, name, unix_ms());
     note_cordons(next);
     if (leaving) return next;
+    if (const uint64_t silences = outages_.silences();
+        std::exchange(silences_, silences) != silences)
+      rejoined_by_ms_ = unix_ms() + kTimeToRejoin / 1ms;
+    excuse_absences(next, view_.fleet, rejoined_by_ms_, unix_ms());
     const auto go_on = [&] {
       return advance(next, view_.fleet, view_.rules, unix_ms(), &view_.surveys,
                      [&] { return mixes_.look(next); });
@@ -392,6 +399,8 @@ class Runner {
   const std::string name_ = runner_name();
   const std::string plan_ = plan_of(options_.roll);
   bool in_charge_ = false;
+  uint64_t silences_ = 0;  // As many as `rejoined_by_ms_` allows for.
+  int64_t rejoined_by_ms_ = 0;
   StoredRoll stored_{options_.roll};
   FleetView view_{client_};
   MixWatch mixes_{client_};

@@ -15,6 +15,7 @@ A site without a spare puts two hosts' VMs on one host, and parts them at the en
 | Deleted a VM, and made a namesake at another site | The refill fetched the namesake. |
 | Nothing, but a VM had died earlier | Every refill failed. |
 | Nothing, but the hosts had two sizes | The plan promised a refill of twice the host's memory. The other group would have fitted. |
+| Resumed after a refill with `--commit each` had failed halfway | The host was no longer empty, so the rest of the group never followed. |
 | Cordoned the fullest host | It took the only spare and yielded none, so the other VMs moved twice. |
 
 ## The cause
@@ -28,7 +29,7 @@ chosen at that time too, before anybody knew which host would be left.
 Before a drain onto a host that has VMs, the roll stores the uids of the VMs on both hosts. That is true whatever
 happens next, so nothing corrects it. The schedule, the refill, the roll's ending, the report and the dry run all ask
 one function which hosts have VMs of both groups now (`doubling.h`). The group that leaves is chosen at the refill, by
-rules and memory. [The design](roll-doublings.md) has the options.
+rules and memory. It goes to an empty host, or to one that has only VMs of that group. [The design](roll-doublings.md) has the options.
 
 The runner converts the notes of 0.1.0 when it takes a roll over, and reports read them without that. Those have names
 alone, so a namesake is told apart only if it is at another site, and a second doubling that 0.1.0 did not note stays

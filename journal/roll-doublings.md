@@ -2,7 +2,7 @@
 
 ## The problem
 
-Eight [faults](bug-roll-trusts-its-notes.md) came of notes that said where VMs were, and went stale. A roll needs to know
+Nine [faults](bug-roll-trusts-its-notes.md) came of notes that said where VMs were, and went stale. A roll needs to know
 which VMs it has put together, whatever a second operator does meanwhile, and no write may grow with the fleet.
 
 ## The options

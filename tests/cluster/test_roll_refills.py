@@ -144,3 +144,21 @@ def test_a_refill_that_leaves_vms_in_quarantine_fails_its_host(cluster, fleet):
     wait_until(lambda: not runner.running(), "the roll to end")
     assert (runner.exit_code(), fleet.steps()[name]) == (FAILED, "failed")
     assert f"migration {cluster.cli('migration', 'list')[-1]['id']}" in runner.log()
+
+
+def test_a_refill_that_is_half_done_is_finished(cluster, fleet):
+    """As one with `--commit each` is left by a failure. Here an operator has begun it."""
+    fleet.add_site("oslo", full=2, spares=0, memory=ROOMY)
+    groups = fleet.groups()
+    held = {name: fleet.hold(name) for name in cluster.hosts}
+    runner = fleet.roll()
+    held.pop(wait_until(fleet.hooked, "the first hook")[0]).unlink()
+    (last,) = wait_until(lambda: fleet.hooked()[1:], "the second hook")
+    cluster.cli("fleet", "pause")
+    held[last].unlink()
+    wait_until(lambda: fleet.steps()[last] == "done", "the second host")
+    runner.interrupt()  # Or its figures might still show that host as empty.
+    cluster.cli("migrate", f"{last}-0", "--to", last)
+    wait_until(lambda: cluster.hosts[last].show()["vms"] == 1, "the VM")
+    assert cluster.cli("fleet", "resume")["state"] == "done"
+    assert fleet.groups() == groups

@@ -1,5 +1,6 @@
 #include "control/fleet/doubling.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace caravan {
@@ -11,6 +12,27 @@ std::map<std::string, VmNames> by_host(const Doubling::Group& group) {
   return vms;
 }
 
+bool overlap(const Doubling::Group& one, const Doubling::Group& other) {
+  return std::ranges::any_of(one.hosts,
+                             [&](const auto& vm) { return other.hosts.contains(vm.first); });
+}
+
+Mix::Part part_on(const std::string& host, const Doubling::Group& group, const Doublings& all) {
+  Mix::Part part{group.home};
+  for (const auto& [vm, owner] : group.hosts) {
+    if (owner == host) {
+      part.vms.insert(vm);
+    } else {
+      ++part.elsewhere[owner];
+    }
+  }
+  const auto divides_it = [&](const Doubling& other) {
+    return overlap(group, other.brought) && overlap(group, other.found);
+  };
+  if (!part.elsewhere.empty() && std::ranges::any_of(all, divides_it)) part.elsewhere.clear();
+  return part;
+}
+
 }  // namespace
 
 Mixes mixes_of(const Doublings& doublings) {
@@ -19,7 +41,7 @@ Mixes mixes_of(const Doublings& doublings) {
     const std::map<std::string, VmNames> others = by_host(found);
     for (const auto& [host, vms] : by_host(brought)) {
       if (others.contains(host))
-        mixes.push_back({host, {brought.home, vms}, {found.home, others.at(host)}});
+        mixes.push_back({host, part_on(host, brought, doublings), part_on(host, found, doublings)});
     }
   }
   return mixes;

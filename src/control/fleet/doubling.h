@@ -31,6 +31,8 @@ struct Mix {
   struct Part {
     std::string home;
     VmNames vms;
+    // How many more of its group other hosts have. Empty if to join those could make another mix.
+    std::map<std::string, size_t> elsewhere;
   };
 
   std::string host;

@@ -171,9 +171,11 @@ Result<VmNames> not_lost(const Client& client, const Records& vms) {
 Result<Doublings> look_up(const Client& client, const Notes& notes) {
   ASSIGN_OR_RETURN(RecordsByName records, locate_all(client.registry(), notes));
   VmNames mixed;
-  for (Mix& mix : mixes_of(doublings_of(notes, records))) {
-    mixed.merge(mix.brought.vms);
-    mixed.merge(mix.found.vms);
+  for (const Doubling& doubling : doublings_of(notes, records)) {
+    if (mixes_of({doubling}).empty()) continue;
+    for (const Doubling::Group* const group : {&doubling.brought, &doubling.found}) {
+      for (const auto& [name, host] : group->hosts) mixed.insert(name);
+    }
   }
   Records doubtful;
   for (const std::string& name : mixed) doubtful.push_back(records.at(name));

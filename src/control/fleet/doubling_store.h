@@ -18,7 +18,7 @@ namespace caravan {
 Status note_doubling(const Client& client, const std::string& roll, const std::string& source,
                      const std::string& destination);
 
-// Without the VMs that have been deleted, and those of a mix that are lost.
+// Without the VMs that have been deleted, or that are lost while their groups are mixed.
 Result<Doublings> read_doublings(const Client& client, const api::Roll& roll);
 // Fills in `together`, for a report.
 Status find_together(const Client& client, api::Roll& roll);

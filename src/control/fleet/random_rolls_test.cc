@@ -203,7 +203,11 @@ class Trial {
   }
 
   bool refill(const RollHost& host) {
-    return vms_on(host.name()).empty() && move(refill_of(doublings(), host).vms, host.name());
+    const Doublings now = doublings();
+    const Refill refill = refill_of(now, host);
+    const auto is_kin = [&](const std::string& vm) { return refill.group->hosts.contains(vm); };
+    return refill.vms.empty() ||
+           (std::ranges::all_of(vms_on(host.name()), is_kin) && move(refill.vms, host.name()));
   }
 
   void end(const std::string& name, bool fails) {

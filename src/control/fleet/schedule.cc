@@ -200,11 +200,21 @@ class Site {
     return best;
   }
 
+  // The spares, and the hosts that have only others of its group, as after half a move.
+  std::vector<Member> takers_of(const Mix::Part& part) const {
+    std::vector<Member> takers = spares_;
+    std::ranges::copy_if(occupied_, std::back_inserter(takers), [&](const Member& other) {
+      const auto kin = part.elsewhere.find(other.name());
+      return other.is(RollHost::DONE) && kin != part.elsewhere.end() &&
+             kin->second == other.host->vms();
+    });
+    std::erase_if(takers, std::not_fn(&Member::in_roll));
+    return takers;
+  }
+
   // One that seems bound to fail is tried last, and so gives the operator its reason.
   std::optional<Turn> refill() {
-    auto own = spares_ | std::views::filter(&Member::in_roll);
-    const Mixes* const mixes =
-        own.empty() || !givens_->find_mixes ? nullptr : givens_->find_mixes();
+    const Mixes* const mixes = givens_->find_mixes ? givens_->find_mixes() : nullptr;
     if (mixes == nullptr) return std::nullopt;
     std::optional<std::pair<RefillRating, Turn>> best;
     std::set<std::string> seen;  // A host's newest mix is parted first.
@@ -215,12 +225,12 @@ class Site {
           givens_->failed.contains(mix.host) || !seen.insert(mix.host).second)
         continue;
       const Member& from = *found;
-      for (const Member& spare : own) {
-        const api::Placement::Candidate whole = assess(group_of(from), *spare.host);
-        if ((!whole.fits() || whole.tight()) &&
-            (doubtful.empty() || doubtful.back().host != from.host))
-          doubtful.push_back(from);
-        for (const Mix::Part* const part : {&mix.brought, &mix.found}) {
+      for (const Mix::Part* const part : {&mix.brought, &mix.found}) {
+        for (const Member& spare : takers_of(*part)) {
+          const api::Placement::Candidate whole = assess(group_of(from), *spare.host);
+          if ((!whole.fits() || whole.tight()) &&
+              (doubtful.empty() || doubtful.back().host != from.host))
+            doubtful.push_back(from);
           const RefillRating rating = rate_refill(*mixes, from, *part, spare);
           if (best && !(rating < best->first)) continue;
           best = {rating,
@@ -236,9 +246,9 @@ class Site {
   }
 
   // Less is better. The VMs of a host outside the roll stay. Of the others, it is best to move
-  // those that may go, fit with room to grow, need not be parted again, and have moved least, which
-  // are the ones whose home was drained last.
-  using RefillRating = std::tuple<bool, bool, uint64_t, bool, bool, int64_t, uint64_t>;
+  // those that may go, fit with room to grow, need not be parted again, rejoin their group, and
+  // have moved least, which are the ones whose home was drained last.
+  using RefillRating = std::tuple<bool, bool, uint64_t, bool, bool, bool, int64_t, uint64_t>;
   RefillRating rate_refill(const Mixes& mixes, const Member& from, const Mix::Part& part,
                            const Member& spare) const {
     const RollHost* const home = find_host(givens_->roll, part.home);
@@ -252,6 +262,7 @@ class Site {
             fit.fits() ? 0 : fit.need_bytes() - fit.free_bytes(),
             fit.tight(),
             mixed,
+            spare.host->vms() == 0,
             home == nullptr ? 0 : -home->started_unix_ms(),
             ~fit.free_bytes()};
   }

@@ -11,6 +11,7 @@ from test_amnesia import create
 from test_fates import reboot
 from test_known_defects import known_defect, promise
 from test_old_disks import flip_a_bit
+from test_restored_names import run_two_of_one_name
 from test_second_copies import drain_until, wait_for_quarantine
 from test_strays import reinstall_alone
 
@@ -110,3 +111,11 @@ def test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end(cluster
     a.wait_for_log("has not said whether it runs")
     listed = comes_true(lambda: id in str(cluster.cli("migration", "list")), within_s=5)
     promise(listed, "no listing has it")
+
+
+@known_defect("a host's finding does not say whether its copy runs")
+def test_a_silent_hosts_vm_is_still_listed_once_its_namesake_is_deleted(cluster):
+    run_two_of_one_name(cluster)
+    cluster.hosts["b"].kill_agent(signal.SIGTERM)
+    cluster.cli("vm", "delete", "v", "--host", "a")
+    promise("v" in cluster.vms(), "no listing has it")

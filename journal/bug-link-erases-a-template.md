@@ -6,7 +6,7 @@
 
 **The cause.** Both names read as sound files of one digest. The agent keeps one of such twins, and it kept the link.
 
-**The fix.** A link that leads through another name of the same template does not count as a file (`Folder::behind`). A link to a file elsewhere still counts.
+**The fix.** A link that leads through another name of the same template does not count as a file (`Folder::behind`). That holds too once the link dangles, which a second check found to hide a new template of that name. A link to a file elsewhere still counts.
 
 **What it cost.** One more system call for each file of a listing.
 

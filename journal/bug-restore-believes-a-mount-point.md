@@ -6,8 +6,8 @@
 
 **The cause.** A restore brings back the records of deleted files, so in a new generation any folder that could be listed was believed.
 
-**The fix.** The agent marks the folder with an extended attribute before it removes a file, and believes only a folder with that mark. A mark in a file would have been one more thing in a folder that scripts and backups list.
+**The fix.** The agent notes a template's name in an extended attribute of the folder as it removes its last file, and believes only an absence with that mark. One mark for all names was tried first, but a second check found that it stays on a folder that later becomes a mount point. A mark in a file would have been one more thing in a folder that scripts and backups list.
 
-**What it cost.** On a file system without extended attributes, a template that was deleted after the snapshot counts as unreadable until it is deleted on that host again.
+**What it cost.** On a file system without extended attributes, or once the folder has no room for more, a template that was deleted after the snapshot counts as unreadable until it is deleted on that host again.
 
 **The test.** `test_an_empty_mount_point_is_not_believed_after_a_restore`.

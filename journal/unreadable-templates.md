@@ -14,6 +14,6 @@ An unreadable copy stands in for no other, but it may be the last. The agent the
 | Its record goes once another host vouches for the template. | That host's disk may die later. |
 | **It is unknown until an operator deletes or copies it.** | A file is always removed after its record, so a record without a file always means a fault. |
 
-The exception is a restore, which brings back the records of files that were properly deleted. Then a folder is believed if it can be listed, and [bears the mark of a removal](bug-restore-believes-a-mount-point.md).
+The exception is a restore, which brings back the records of files that were properly deleted. Then a folder is believed if it can be listed, and [has a note of that removal](bug-restore-believes-a-mount-point.md).
 
 **The cost.** A wiped disk cannot be told from one that is not mounted. Its templates keep their names until they are deleted on that host too.

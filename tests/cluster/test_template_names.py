@@ -297,3 +297,6 @@ def test_a_link_under_its_old_name_is_no_twin_of_a_templates_file(cluster, tmp_p
     file.with_name("web").symlink_to(file.name)
     a.start()
     assert version_on(cluster, "a") == 1 and file.is_file()
+    take(cluster, "a")
+    reboot(a)
+    assert cluster.cli("template", "list") == []

@@ -55,11 +55,11 @@ def test_one_whose_folder_cannot_be_listed_is_not_called_damaged(cluster, host):
 
 
 def test_an_empty_mount_point_is_not_believed_after_a_restore(cluster, host):
+    cluster.cli("template", "create", "old", "--host", "a", "--size", "1MiB")
+    cluster.cli("template", "delete", "old", "--host", "a", "--force")
     snapshot = cluster.snapshot()
-    folder = file_of(host).parent
     power_off(host)
-    folder.rename(host.directory / "aside")
-    folder.mkdir()
+    file_of(host).rename(host.directory / "aside")
     cluster.restore(snapshot)
     host.start()
     cluster.await_recovery()

@@ -20,7 +20,7 @@ constexpr const char* kDraft = "~draft";
 // A sync shows no progress until it ends, so each has only this much to write.
 constexpr uint64_t kSliceBytes = 4 << 20;
 
-constexpr const char* kRemovalsMark = "user.caravan.removals";
+std::string removal_mark(const std::string& what) { return "user.caravan.removed." + what; }
 
 Result<std::vector<std::string>> files_in(const fs::path& folder) {
   std::vector<std::string> files;
@@ -206,14 +206,23 @@ Status NativeFolder::remove(const std::string& file) {
   RETURN_IF_ERROR(lock_.hold());
   const fs::path path = path_ / file;
   // On a read-only file system, unlink fails even for a file that is not there.
-  if (::access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR)) return ok();
-  ::setxattr(path_.c_str(), kRemovalsMark, "1", 1, 0);  // Without it, more is taken for unknown.
+  if (::faccessat(AT_FDCWD, path.c_str(), F_OK, AT_SYMLINK_NOFOLLOW) != 0 &&
+      (errno == ENOENT || errno == ENOTDIR))
+    return ok();
   if (::unlink(path.c_str()) != 0) return os_error("cannot remove {}", path.string());
   return sync_folder(path_);
 }
 
-bool NativeFolder::has_seen_removals() {
-  return ::getxattr(path_.c_str(), kRemovalsMark, nullptr, 0) >= 0;
+void NativeFolder::note_removed(const std::string& what, bool removed) {
+  if (removed) {
+    ::setxattr(path_.c_str(), removal_mark(what).c_str(), "", 0, 0);
+  } else {
+    ::removexattr(path_.c_str(), removal_mark(what).c_str());
+  }
+}
+
+bool NativeFolder::was_removed(const std::string& what) {
+  return ::getxattr(path_.c_str(), removal_mark(what).c_str(), nullptr, 0) >= 0;
 }
 
 }  // namespace caravan

@@ -38,8 +38,10 @@ class Folder {
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // One that is not there will do.
   virtual Status remove(const std::string& file) = 0;
-  // Whether a file is known to have been removed from it, which an unused mount point cannot show.
-  virtual bool has_seen_removals() { return true; }
+  // The folder remembers, if it can, what was removed from it on purpose. A mount point whose disk
+  // is away does not. The next change makes the note durable.
+  virtual void note_removed(const std::string& /*what*/, bool /*removed*/) {}
+  virtual bool was_removed(const std::string& /*what*/) { return true; }
   // The files whose calls have stood still for longer than on any working disk. It never blocks.
   virtual std::vector<std::string> hung() const { return {}; }
 };

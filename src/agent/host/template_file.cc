@@ -108,11 +108,14 @@ std::vector<TemplateFile> find_template_files(Folder& folder, std::span<const st
   for (const std::string& name : names) {
     const std::optional<TemplateFile> file = by_name(name, names);
     if (!file) continue;
-    // A link to another of these would pass for its twin, which may be removed.
+    // A link to another name of the template would pass for its twin, which may be removed.
+    const auto is_sibling = [&](const std::string& other) {
+      return by_name(other, {}) && template_of(other) == template_of(name);
+    };
     const Result<std::vector<std::string>> behind = folder.behind(name);
     if (!behind.ok()) {
       found.emplace_back(*file).note_failure(behind.status());
-    } else if (std::ranges::find_first_of(*behind, names) == behind->end()) {
+    } else if (std::ranges::none_of(*behind, is_sibling)) {
       read_label_into(folder, found.emplace_back(*file));
     }
   }

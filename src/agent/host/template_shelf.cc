@@ -189,6 +189,7 @@ void TemplateShelf::expect(const records::Template& copy) {
 
 Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames) {
   ASSIGN_OR_RETURN(const TemplateFile file, without_lock(host_, [&] {
+                     folder_.note_removed(name_, false);
                      return write_template_file(folder_, label, host_.store().arena(), frames);
                    }));
   const TemplateFile before = std::exchange(files_[label.digest()], file);
@@ -240,7 +241,12 @@ void TemplateShelf::release() {
 Status TemplateShelf::remove(const std::string& digest) {
   if (files_.contains(digest)) {
     const std::string file = files_.at(digest).name;
-    RETURN_IF_ERROR(without_lock(host_, [&] { return folder_.remove(file); }));
+    RETURN_IF_ERROR(without_lock(host_, [&, last = files_.size() == 1] {
+      folder_.note_removed(name_, last);
+      Status removed = folder_.remove(file);
+      if (!removed.ok()) folder_.note_removed(name_, false);
+      return removed;
+    }));
     files_.erase(digest);
     std::erase(taken_up_, file);
   }

@@ -303,16 +303,18 @@ Result<TemplateListing> Templates::list_files() {
 }
 
 // A file is removed only after its record. So one that is on record and is not found may be on a
-// disk that is not mounted, unless the record is from a snapshot and files have left the folder.
+// disk that is not mounted, unless the record is from a snapshot and the folder knows of its
+// removal.
 Status Templates::for_each_record(Status (TemplateRecord::*step)(), bool records_may_be_old) {
   ASSIGN_OR_RETURN(const std::vector<std::string> recorded, host_.registry.own_templates());
   const Locked locked(host_.lock);
-  const bool deleted_since = records_may_be_old && list_files().ok() &&
-                             without_lock(host_, [&] { return folder_.has_seen_removals(); });
+  const bool may_be_deleted = records_may_be_old && list_files().ok();
   for (const std::string& name : recorded) {
     const Turn state(*this, name);
     state->record.unsettle();
-    if (!deleted_since && !state->shelf.has_files()) state->record.miss_files();
+    if (state->shelf.has_files()) continue;
+    if (!may_be_deleted || !without_lock(host_, [&] { return folder_.was_removed(name); }))
+      state->record.miss_files();
   }
   for (const std::string& name : names()) {
     const Turn state(*this, name);

@@ -29,3 +29,17 @@ Four threads were slower than one (286 for 619, and 3 for 17). So the agent is a
 Refusing a group that fits only in the gaps breaks P6. A larger arena does not do it, since one resident's frame in each block of 2 MiB spoils an arena of 512 times their size.
 That leaves moving the residents' frames together while they run, which is a new mechanism in the one place where a mistake gives a VM another's bytes. We did not risk data for this.
 The frames are free for other VMs at once, and only their return to the system is slow.
+
+### The bare loop
+
+[bench/punch_gaps.cc](../bench/punch_gaps.cc) repeats that measurement. It also tries the one call that takes many gaps at once, `process_madvise`, which saves nothing: the time goes into the visits, and not into the calls.
+These are the ranges of three runs in MiB a second, on Linux 7.3 at a load of about 85 on 32 processors.
+
+| frames in a gap | other processes | one gap a call | 1,024 gaps a call |
+| ---: | ---: | --- | --- |
+| 1 | 0 | 541 to 631 | 407 to 796 |
+| 1 | 30 | 168 to 342 | 223 to 249 |
+| 2 | 30 | 482 to 587 | 353 to 673 |
+| 1 | 1,000 | 9 to 15 | 12 to 17 |
+| 16 | 1,000 | 140 to 259 | 156 to 268 |
+| 512 | 1,000 | 640 to 1,918 | 538 to 1,625 |

@@ -5,7 +5,6 @@
 #include "base/random.h"
 #include "base/resources.h"
 #include "base/threads.h"
-#include "migration/protocol/timing.h"
 
 namespace caravan {
 
@@ -88,7 +87,9 @@ uint64_t NativePlatform::fresh_seed() { return caravan::fresh_seed(); }
 Result<std::shared_ptr<Carrier>> NativePlatform::dial(const Peer& peer, const wire::Hello& hello,
                                                       size_t bulk_streams) {
   const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
-  RETURN_IF_ERROR(caravan::dial(*link, peer, hello, bulk_streams, tls_, kSilenceLimit));
+  RETURN_IF_ERROR(dials_.run(peer.host, [&] {
+    return caravan::dial(*link, peer, hello, bulk_streams, tls_, kSilenceLimit);
+  }));
   return link;
 }
 

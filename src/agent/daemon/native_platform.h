@@ -7,9 +7,11 @@
 #include <mutex>
 #include <vector>
 
+#include "agent/daemon/dial_queue.h"
 #include "agent/host/platform.h"
 #include "base/notifier.h"
 #include "hypervisor/host_lock.h"
+#include "migration/protocol/timing.h"
 #include "migration/transport/tls.h"
 
 namespace caravan {
@@ -65,6 +67,7 @@ class NativePlatform final : public Platform {
 
  private:
   const TlsContext tls_;
+  DialQueue dials_{kSilenceLimit};
 };
 
 }  // namespace caravan

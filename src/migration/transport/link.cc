@@ -52,6 +52,9 @@ void Link::run(Pump& pump) {
                          fmt::format("{}-{}", pump.lane == Lane::kBulk ? "bulk" : "control",
                                      pump.direction == Direction::kSend ? "out" : "in")
                              .c_str());
+    // A source says nothing until it has all its streams, which takes a while on a busy host or a
+    // narrow path. So each one that comes is life.
+    if (pump.stream->role() == Stream::Role::kAccepted) note_part();
     ports_.failed(pump.direction == Direction::kSend ? send(pump) : receive(pump));
   });
 }
@@ -86,6 +89,11 @@ void Link::close() {
   pumps_.clear();
 }
 
+void Link::note_part() {
+  ports_.consume_part();
+  part_came_at_ = Clock::now();
+}
+
 Status Link::receive(const Pump& pump) {
   Stream& stream = *pump.stream;
   if (pump.lane == Lane::kBulk) {
@@ -99,12 +107,11 @@ Status Link::receive(const Pump& pump) {
   if (pump.lane == Lane::kControl) {
     stream.on_bytes([&] {
       if (Clock::now() - part_at < kPartInterval) return;
-      ports_.consume_part();
-      part_came_at_ = part_at = Clock::now();
+      note_part();
+      part_at = Clock::now();
     });
-  } else {
-    stream.wait_from(part_came_at_);  // On a narrow path it waits behind such a message.
   }
+  stream.wait_from(part_came_at_);  // On a narrow path it waits behind those.
   Message message;
   while (true) {
     std::optional<Duration> arrived_at;

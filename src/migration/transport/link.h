@@ -57,6 +57,7 @@ class Link final : public Carrier {
   };
 
   void run(Pump& pump);
+  void note_part();
   Status receive(const Pump& pump);
   Status write_probe(const Pump& pump);
   Status send(const Pump& pump);
@@ -75,7 +76,7 @@ class Link final : public Carrier {
   std::atomic<uint64_t> bytes_sent_ = 0;
   std::atomic<uint64_t> bytes_received_ = 0;
   std::atomic<bool> lossy_path_ = false;
-  std::atomic<Instant> part_came_at_{};  // Of a long message, by the control lane.
+  std::atomic<Instant> part_came_at_{};  // Of a long control message, or of the link itself.
   Notifier control_wanted_;
   Notifier bulk_wanted_;
   Notifier closing_;

@@ -129,6 +129,26 @@ TEST_F(Links, FailWhenThePeerIsSilent) {
   EXPECT_TRUE(eventually(source_.failed));
 }
 
+TEST_F(Links, CountEachStreamThatComesAsLife) {
+  std::atomic<int> parts = 0;
+  Link link(0);
+  link.start({.produce = [](Lane, Message&) { return false; },
+              .consume = [](Lane, const Message&) {},
+              .failed = [](const Status&) {},
+              .consume_part = [&] { ++parts; }});
+  std::jthread answering([&] {
+    for (int i = 0; i < 4; ++i)
+      must(must(answer(port_.accept(), nullptr, kTestPatience)).join(link));
+  });
+  wire::Hello hello;
+  hello.set_migration("m-1");
+  hello.set_source("a");
+  must(dial(source_.link, {"b", port_.address()}, hello, 1, nullptr, kTestPatience));
+  answering.join();
+  link.close();
+  EXPECT_EQ(parts, 4);
+}
+
 TEST_F(Links, TakeOnlySoManyStreams) {
   EXPECT_THAT(connect(kTestPatience, Link::kMaxBulkStreams + 1),
               FailsWith(Code::kInvalidArgument, "a stream too many"));

@@ -97,7 +97,13 @@ class Call {
         // First, since a host has its VMs recorded before it ceases to be awaited.
         ASSIGN_OR_RETURN(const bool complete, have_all_spoken(vms.empty() ? host : vms[0].host()));
         add(complete);
-        return give(registry_.locate(vms));
+        ASSIGN_OR_RETURN(const std::vector<records::Vm> found, registry_.locate(vms));
+        ASSIGN_OR_RETURN(Findings findings, read_findings(store_, found));
+        for (const records::Vm& vm : found) {
+          add(vm);
+          if (findings[vm.name()].contains(vm.host())) add(vm.name());
+        }
+        return ok();
       }
       case Request::kPrevailing:
         return give(prevailing(store_, vector_of(request.prevailing().vms())));

@@ -208,7 +208,7 @@ Result<std::vector<records::Vm>> HostRegistry::locate(Vms vms) {
 Result<HostRegistry::Located> HostRegistry::locate_after_loss(Vms vms) {
   ASSIGN_OR_RETURN(const Answer answer,
                    call([&](Request& r) { set_vms(r.mutable_locate(), vms); }));
-  return Located{vector_of(answer.vms()), answer.yes()};
+  return Located{vector_of(answer.vms()), answer.yes(), vector_of(answer.names())};
 }
 
 Result<std::vector<std::string>> HostRegistry::prevailing(Vms peers_copies) {

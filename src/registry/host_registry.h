@@ -74,6 +74,7 @@ class HostRegistry {
     std::vector<records::Vm> vms;
     // No host is awaited, and the one that the first VM names has reported or been deleted.
     bool complete = false;
+    std::vector<std::string> doubted;  // Their hosts may lack them, in spite of their records.
   };
   Result<Located> locate_after_loss(Vms vms);
   Result<std::vector<std::string>> prevailing(Vms peers_copies);  // See inventory.h.

@@ -81,6 +81,7 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool 
   driver_.plug_in(link.value_or(nullptr), [this]() REQUIRES(host_lock) { pass_fault_point(); });
   driver_.relink_with([this, destination] { return dial_again(destination); });
   driver_.run_to_end(record_, [this] { attend(); });
+  renew_redirects();
   {
     const Locked locked(host_.lock);
     cordon_settled_ = true;
@@ -98,6 +99,32 @@ Status Outbound::open(const HostEntry& destination, const Provisos& provisos) {
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
   return options_.dry_run() ? ok() : host_.registry.open_migration(record_, provisos);
+}
+
+// The news of a commit does not say how old it is, so after a long doubt the address that a VM got
+// may have become another's. It has not while the VM is recorded there and not missed, since a host
+// needs the registry to give a port out again.
+void Outbound::renew_redirects() {
+  Locked locked(host_.lock);
+  const protocol::Guests lapsing = source_->redirects_lapsing();
+  const Instant asked_at = host_.lock.now();
+  locked.unlock();
+  if (lapsing.empty()) return;
+  std::vector<records::Vm> moved;
+  for (const GuestIndex guest : lapsing) {
+    moved.push_back(record_.vms(static_cast<int>(raw(guest))));
+    moved.back().set_host(record_.status().destination());
+    moved.back().set_epoch(moved.back().epoch() + 1);
+  }
+  const Result<HostRegistry::Located> located = host_.registry.locate_after_loss(moved);
+  if (!located.ok() || !located->complete) return;
+  locked.lock();
+  for (size_t i = 0; i < moved.size(); ++i) {
+    const auto now = std::ranges::find(located->vms, moved[i].uid(), &records::Vm::uid);
+    if (now != located->vms.end() && now->host() == moved[i].host() &&
+        now->epoch() == moved[i].epoch() && std::ranges::count(located->doubted, now->name()) == 0)
+      source_->renew_redirect(lapsing[i], asked_at);
+  }
 }
 
 // A link that is cut off is kept until there is a new one.

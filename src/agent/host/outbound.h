@@ -52,6 +52,7 @@ class Outbound {
       REQUIRES(host_lock);
   void report_forgotten() REQUIRES(host_lock);
   void attend();
+  void renew_redirects();
   void check_refusal();
   Status close_rounds(uint32_t last);
 

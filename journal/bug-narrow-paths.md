@@ -25,4 +25,18 @@ a pre-copy that was narrowed to 20 kbit/s in mid-copy kept its link for the 12 s
 - **The calls for a new link.** A link whose acknowledgements are 400 ms late can seem cut off, and the source then dials again. Each stream repeats its call every 50 ms, and the answers to those took over 100 kbit/s. So the queue grows for as long as the source dials, and the link never comes back.
 
 A fix needs all three changed: a dial that is given time for as long as bytes come, a way back that has no more in flight than it has lately carried in a second, and calls that are repeated more slowly.
-The second slows the first checkpoints on a long path, and the third the end of every cut, so they have to be measured on a quiet machine. We have not tried them.
+The second slows the first checkpoints on a long path, and the third the end of every cut, so they have to be measured on a quiet machine.
+
+### An attempt that failed
+
+We kept one change: each stream that arrives now counts as life. We tried the rest in their crudest forms, which a real fix could not beat, with one run of the test for each row.
+The destination sent heartbeats from its first stream on, or in a second series only once it had heard the source, which made no difference.
+
+| calls repeated | padding | handshakes | what happened |
+| --- | --- | --- | --- |
+| Every 50 ms | Yes | At once | A greeting was not answered within 3 s, and the drain was suspended after 4.8 s. |
+| Every second | Yes | At once | The same, after 4.6 and 5.8 s. |
+| Every second | None | At once | The same, after 4.8 s. |
+| Every second | None | One by one | The first stream came in 60 ms, but the destination had given the link up when the next came, 3.6 s later. |
+
+So the first link never came up, and the three causes above are not all. We did not find what else fills the path then. Every drain committed once the path was mended.

@@ -32,3 +32,6 @@ If it is overtaken after that time, or the VM's commit falls into the wait, the 
 A proxy acknowledges in its client's place, so behind one the close is still undelivered.
 
 **The tests.** `Process.NorSuchAOneThatWasAcceptedBeforeAFreeze` was expected to fail, and now passes its 20 rounds. The test after it and `LateTail.*` have the clients that must be served.
+
+**That fix made a plain pipeline hang,** as an independent tester found. A client that reads only when it has sent all could acknowledge nothing, and the VM read no more of it.
+A socket that is full of replies now counts as the proof, as it does elsewhere, since its close would be a reset. The test is `Process.AndSoIsOneWhoseClientReadsOnlyWhenItHasSentAll`.

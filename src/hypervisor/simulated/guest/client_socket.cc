@@ -172,9 +172,11 @@ void ClientSocket::doubt_arrival(size_t fresh_bytes) {
   sent_at_doubt_ = sent_;
 }
 
+// A client whose socket is full of replies can acknowledge none, but its close would be a reset.
 void ClientSocket::look_for_confirmation() {
-  if (!sent_at_doubt_ || sent_ == *sent_at_doubt_ || sent_ - count(SIOCOUTQ) <= *sent_at_doubt_)
-    return;
+  if (!sent_at_doubt_) return;
+  const bool acknowledged = sent_ > *sent_at_doubt_ && sent_ - count(SIOCOUTQ) > *sent_at_doubt_;
+  if (!acknowledged && !(connection_.awaits_confirmation() && is_deaf())) return;
   sent_at_doubt_.reset();
   connection_.confirm();
 }

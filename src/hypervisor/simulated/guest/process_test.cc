@@ -312,6 +312,26 @@ TEST_F(Process, ButALongPipelineThatFollowsAWriteIsServedIfItsClientHasOnlyStopp
   EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
 }
 
+TEST_F(Process, AndSoIsOneWhoseClientReadsOnlyWhenItHasSentAll) {
+  const std::jthread other([&](const std::stop_token& stop) {
+    const Fd socket = must(connect_to(address_, 1min));
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) ask(socket, "SET 0 other\n");
+  });
+  std::string pipeline;
+  for (int i = 0; i < 1000; ++i) pipeline += "GET 1\n";
+  for (int i = 0; i < 5000; ++i) pipeline += "SET 0 " + std::string(4000, 'x') + "\n";
+  pipeline += "QUIT\n";
+  for (int round = 0; round < 10; ++round) {
+    const Fd socket = must(connect_to(address_, 1min));
+    for (std::string_view rest = pipeline; !rest.empty();) {
+      ASSERT_TRUE(wait_for(socket.get(), POLLOUT, 30s));
+      rest.remove_prefix(
+          std::max<ssize_t>(::send(socket.get(), rest.data(), rest.size(), MSG_DONTWAIT), 0));
+    }
+    ASSERT_EQ(read_to_end(socket).size(), 1000 * (kPageBytes + 9) + 5001 * 5);
+  }
+}
+
 TEST_F(Process, NorOneThatWaitsToBeAccepted) {
   allow_all_descriptors();
   std::vector<Fd> crowd(4096);

@@ -25,6 +25,7 @@ The client then learns every slot, and repeats its command. The rule looks at on
 **What is open.** A client that several tasks use at once has further connections, which send nothing but their requests. With 2 to 6 tasks 1 to 4 commands failed, and with 30 tasks 29. They fail once, with "TTL exhausted", and are not executed.
 `test_so_does_one_that_several_tasks_use_at_once` is expected to fail. We tried telling them the key's slot from their eleventh request on, but the client takes its connections in turn, so the figures above are with that. Such a connection cannot be told from a plain client's, which is promised `MOVED`, or from a blocking client's, which the key's slot strands.
 To answer `CLUSTERDOWN` to every connection that repeats a request should mend it, but breaks the first of those, and was not built.
+An independent tester found that a single task fails too, at every fifth move from the tenth on: `asyncio-client-fails-at-every-fifth-move`. By the library's code its count of redirections then reaches ten, and it goes on by a new connection.
 
 ## Predis went round for ever
 

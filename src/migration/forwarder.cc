@@ -46,21 +46,26 @@ void Forwarder::on_new_link() {
 }
 
 // Nearby, one guest's wait must end before it has used up the others' leases.
-void Forwarder::tick(double link_bytes_per_s) {
+void Forwarder::tick(double link_bytes_per_s, bool capped) {
   const Instant limit = source_.now() - (source_.may_be_nearby() ? kLongestWaitNearby - kLapseGrace
                                                                  : 2 * kLongestLease);
   size_t waiting_bytes = 0;
   for (const GuestIndex guest : group_.indexes()) {
     if (waiting_since(guest)) waiting_bytes += group_[guest]->lending()->queue().waiting_bytes();
   }
-  const bool backed_up =
-      static_cast<double>(waiting_bytes) > link_bytes_per_s * to_seconds(kSwampedAfter);
+  const double swamping_bytes = link_bytes_per_s * to_seconds(kSwampedAfter);
+  const bool backed_up = static_cast<double>(waiting_bytes) > swamping_bytes;
+  // These cannot be answered in time. To wait and see would risk a leave, after which nothing could
+  // bring them home.
+  const bool hopeless =
+      !capped && source_.may_be_nearby() && static_cast<double>(waiting_bytes) > 2 * swamping_bytes;
   for (const GuestIndex guest : group_.indexes()) {
     const Instant since = waiting_since(guest).value_or(kNever);
-    const bool swamped = backed_up && since < source_.now() - kSwampedAfter;
+    const bool doomed = hopeless && since < source_.now() - 2 * kTickInterval;
+    const bool swamped = doomed || (backed_up && since < source_.now() - kSwampedAfter);
     if (std::exchange(guests_[guest].swamped, swamped) && !is_away(guest))
       clients_outrun_link_ = true;
-    if (since < limit) source_.tell(Overdue{guest});
+    if (doomed || since < limit) source_.tell(Overdue{guest});
   }
   if (!line_.empty()) source_.wake(Duty::kSendControl);
 }

@@ -22,7 +22,8 @@ class Forwarder {
   void lend(GuestIndex guest, wire::Handover::Guest& handover);
   void guest_signalled(GuestIndex guest);
   void on_new_link();
-  void tick(double link_bytes_per_s);
+  // `capped` says that the rate is the operator's, which does not bind clients.
+  void tick(double link_bytes_per_s, bool capped);
   bool pack(Message& message);
 
   Status take_last_replies(const wire::Excerpts& replies);

@@ -100,6 +100,12 @@ void Report::hear_waits(const wire::Header& header) {
   if (waits.at_ns() != 0) stalls_.hear(waits, /*of_all=*/header.has_heartbeat(), now);
 }
 
+// A guest with leave may have moved, and be serving others while this request waits for the news.
+void Report::note_wait(GuestIndex guest, Instant since) {
+  if (!given_leave_.contains(guest) || is<Recalling>(protocol_.loan(guest)))
+    stalls_.wait(guest, since, source_.now());
+}
+
 void Report::follow(GuestIndex guest) {
   const source_loan::State& loan = protocol_.loan(guest);
   if (is<Pausing>(loan)) {

@@ -25,7 +25,7 @@ class Report {
   // These count until the very end, and also while there is no link to go on by.
   void hear_waits(const wire::Header& header);
   void note(const wire::Capacity& capacity);
-  void note_wait(GuestIndex guest, Instant since) { stalls_.wait(guest, since, source_.now()); }
+  void note_wait(GuestIndex guest, Instant since);
   // Call it with every effect that names a guest.
   void follow(GuestIndex guest);
   // While the guests' tables still show which pages they share.

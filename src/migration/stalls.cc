@@ -30,13 +30,10 @@ void Stalls::run_there(GuestIndex guest, Instant now) {
   trip.running_at = trip.running_at.value_or(now);
 }
 
-// One that was queued as the loan began had been waiting for that. None outlasts the wait for the
-// last replies, though a process that has died cannot say so.
+// One that was queued as the loan began had been waiting for that.
 void Stalls::wait(GuestIndex guest, Instant since, Instant now) {
   Guest& state = guests_[guest];
   if (since <= state.trip->handed_at + kTickInterval / 10) since = state.trip->paused_at;
-  if (state.trip->settled_at)
-    now = std::min(now, *state.trip->settled_at + kLeaseWait + kDoubtWait);
   state.longest = std::max(state.longest, now - since);
 }
 

@@ -43,35 +43,45 @@ TEST_F(LateLoan, APageThatOnlyTheWorkloadWaitsForBreaksNoRequest) {
   EXPECT_TRUE(read(vms[0], 0));
 }
 
-TEST_F(LateLoan, ClientsThatAskForMoreThanTheLinkCarriesNeitherWaitNorHoldADrainUp) {
+// Its clients ask for far more than the link carries.
+class SwampedLoan : public Stage {
+ protected:
+  void drain(Options::Mode mode) {
+    for (int client = 0; client < 32; ++client)
+      world.scheduler.spawn([this] { read_until_moved(); });
+    start(vms, mode);
+    EXPECT_TRUE(world.await([&] { return move->ending.has_value(); }, 10s, 1ms));
+    EXPECT_EQ(finish(), Migration::COMMITTED);
+    over = true;
+    world.scheduler.sleep(6s);
+    EXPECT_GT(count(Kind::kReturned), 0);
+    EXPECT_LE(longest_wait, 1s);
+  }
+
+  void read_until_moved() {
+    Copy& home = copy(vms[0], source);
+    const std::shared_ptr<Socket> socket = home.connect();
+    const auto moved = [&] { return socket->to_client.find("-MOVED") != std::string::npos; };
+    for (constexpr size_t kPipeline = 16; !over; socket->to_client.clear()) {
+      for (size_t i = 0; i < kPipeline; ++i) socket->to_guest += "GET 20\n";
+      home.ring();
+      const Time asked_at = world.scheduler.now();
+      socket->changed.wait_until(
+          [&] { return socket->to_client.size() > kPipeline * kPageBytes || moved(); }, 5s);
+      longest_wait = std::max(longest_wait, world.scheduler.now() - asked_at);
+      if (moved()) return;
+      world.scheduler.sleep(10ms);
+    }
+  }
+
   const Names vms = make_guests(1);
-  bandwidth_bits_per_s = 2'000'000;
   bool over = false;
   Duration longest_wait{};
-  for (int client = 0; client < 32; ++client) {
-    world.scheduler.spawn([&] {
-      Copy& home = copy(vms[0], source);
-      const std::shared_ptr<Socket> socket = home.connect();
-      for (constexpr size_t kPipeline = 16; !over; socket->to_client.clear()) {
-        for (size_t i = 0; i < kPipeline; ++i) socket->to_guest += "GET 20\n";
-        home.ring();
-        const Time asked_at = world.scheduler.now();
-        const auto moved = [&] { return socket->to_client.find("-MOVED") != std::string::npos; };
-        socket->changed.wait_until(
-            [&] { return socket->to_client.size() > kPipeline * kPageBytes || moved(); }, 5s);
-        longest_wait = std::max(longest_wait, world.scheduler.now() - asked_at);
-        if (moved()) return;
-        world.scheduler.sleep(10ms);
-      }
-    });
-  }
-  start(vms, Options::POSTCOPY);
-  EXPECT_TRUE(world.await([&] { return move->ending.has_value(); }, 10s, 1ms));
-  EXPECT_EQ(finish(), Migration::COMMITTED);
-  EXPECT_GT(count(Kind::kReturned), 0);
-  EXPECT_LE(longest_wait, 1s);
-  over = true;
-  world.scheduler.sleep(6s);
+};
+
+TEST_F(SwampedLoan, NeitherKeepsThemWaitingNorHoldsTheDrainUp) {
+  bandwidth_bits_per_s = 2'000'000;
+  drain(Options::POSTCOPY);
 }
 
 class HeldReply : public Stage {

@@ -196,6 +196,14 @@ TEST_F(Stall, EndsAtTheTakeoverThoughTheWordIsLate) {
   EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
 }
 
+TEST_F(Stall, AndThoughARequestAtTheOldAddressWaitsForThatWord) {
+  commit_unheard();
+  EXPECT_FALSE(client(vms[0]).read(1, 1s));
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  --etcd_cuts(source);
+  EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
+}
+
 TEST_F(Stall, LeavesOutTheTimeAtHomeBeforeAHandoverThatIsLost) {
   held = bulk_frames;
   start(vms, Options::POSTCOPY);

@@ -98,6 +98,7 @@ so each file also names a test that is.
 | [a-roll-knows-its-migrations.md](a-roll-knows-its-migrations.md) | How a roll and a command share one drain, and how a start that is late is stopped |
 | [order-of-writes.md](order-of-writes.md) | One rule for every place where a client's write can wait |
 | [clients-stay-on-the-source.md](clients-stay-on-the-source.md) | Why a lent VM's requests are forwarded, and what becomes of them at the commit |
+| [bug-clients-swamp-a-loan.md](bug-clients-swamp-a-loan.md), [bug-late-take-back.md](bug-late-take-back.md) | Clients that ask for more than a loan carries; a take-back that came a second late |
 | [switching-off.md](switching-off.md) | Who may say that a host can be switched off |
 | [unreadable-templates.md](unreadable-templates.md) | Why a failed read of a template is no verdict |
 | [bugs.md](bugs.md) | Each bug that was found up to 411e67d |

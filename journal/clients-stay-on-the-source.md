@@ -48,7 +48,7 @@ Only the design above was built.
 - We first had a guest that came home execute the queue strictly in order. On a full source, one write that needed a frame then held up every read (`Loan.ASourceThatRunsOutOfFramesKeepsEveryWriteThatItAcknowledged`). Such a request now holds up only its connection and the writes to its page.
 - Releasing held output had happened to wake a guest whose faults were dropped as it came home. Without that, a guest that was handed over without a loan could sleep for good. `drop_faults` now rings.
   11 of the first 3,600 seeds failed before these two were mended. One of them, with "does not run on its source again in time", was not traced, and has not come back.
-- We expected a recall to be enough for clients that ask for more than the link carries. But each recall voids the audit, so such a drain never ended. After 15 s without progress the source now forwards four requests at a time, and counts a wait from the last reply.
+- We expected a recall to be enough for clients that ask for more than the link carries. But each recall voids the audit, so such a drain never ended. To slow such clients down was wrong too, and [the drain now goes on without loans](bug-clients-swamp-a-loan.md).
 - We expected the code to shrink. `src`, without its tests, has grown by 250 lines.
 
 ## What it costs
@@ -61,7 +61,7 @@ These are the simulator's figures for `lumenfield` at 1/512, with seeds 1 to 3. 
 | 1 Gbit/s, 1 ms, `postcopy` | 1.021 | 1.020 to 1.022 | 11.5 to 13.3 | 7.9 to 11.8 |
 | 400 Mbit/s, 30 ms, `auto` | 1.111 to 1.118 | 1.111 to 1.113 | 75.9 to 91.0 | 75.4 to 83.0 |
 
-**Clients' traffic now crosses the drain's link,** and counts in `wire_bytes`. Here `redis-benchmark` kept 200 requests open to each of two real VMs during a post-copy. These are single runs at a load of 100.
+**Clients' traffic now crosses the drain's link.** These figures are from the first version, which charged it to `--bandwidth`. Here `redis-benchmark` kept 200 requests open to each of two real VMs during a post-copy. These are single runs at a load of 100.
 
 | requests | link | seconds, before | after | another client's longest silence, before | after |
 | --- | --- | --- | --- | --- | --- |
@@ -80,9 +80,9 @@ There are other costs.
 
 ## The state of the work
 
-It is not merged. It starts from 469a55b7.
+It was built on 469a55b7, as the commits up to d837e46c, and landed as e8481731. A lent VM's `address` is where it answers, so it is the source's.
 
-### What was run
+### What was run on d837e46c
 
 The machine's load was 70 to 180. An asterisk marks what ran before the last change to `src`, which is the limit of four requests.
 
@@ -102,28 +102,28 @@ The machine's load was 70 to 180. An asterisk marks what ran before the last cha
 
 ### Tests that were changed, for a second reader
 
-- `test_a_late_cut_suspends_the_drain_and_what_has_landed_stays` and `run_until` count the pages that were sent. With their clients' whole pages, `wire_bytes` came to 1.4 to 2.1 times the footprint, where 1.3 was allowed.
-- `test_a_source_may_lose_power_as_soon_as_it_says_committed` now tells its clients the new addresses. That is weaker, by the second cost above.
-- `test_a_lent_guest_serves_nothing_after_its_lease` now shows that the destination serves nobody. So it says less of the lease, as does `answered` in the drill `lease`.
+- `test_a_source_may_lose_power_as_soon_as_it_says_committed` now tells its clients the new addresses, by the second cost above. One listing, with the source off, must have every VM running on the destination.
+- `test_a_lent_guest_serves_nothing_after_its_lease` wakes the destination's process with a forwarded write in its queue, and looks for that write in the destination's memory.
 - The tests of damage ask at home whether a reply was made on loan. `UndoneWrite.*` kills the source's process, or the write would be made again.
 - Tests of held output, of the last receipt and of clients that the destination sends home are gone with their code. `LentRequests.*` and `AcrossTheCommit.*` take their place, and that of `Order.KnownDefectAPipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd`.
 
 ### What is not mended
 
-- `KnownDefect.AGuestIsHomeWithinASecondOfACutThatFollowsASlowStart` still shows its defect. That lease is granted before any request waits.
 - A connection that was sent on in doubt, and whose guest is then taken back, is still made to connect again.
 
-### What remains, in order
+### Independent checks that wait for `MOVED` during a loan
 
-1. Merge it. Expect conflicts in the guest's `guest.cc`, `connection.cc` and `commands.cc`, in `destination.cc` and `loan.cc`, and in the guides. New fields of the control block must come after any that were added meanwhile.
-2. Decide on `address`. The outside interface has had it describe a VM where it executes. To keep that, the destination would have to send clients home again, by `Source::locate` and a redirection until the takeover.
-3. Stage by `vms_lent` the independent checks that wait for `MOVED` on loan, and have them ask at home.
-   - Six hold with that change: `deep-queue-breaks-a-lent-vms-requests`, `cluster-pipeline-is-reordered-by-a-recall`, `transaction-runs-behind-a-moved-multi`, and the first three of `clients:`.
-   - `given-up-write-lands-last-after-a-loan` did not stage with it. `test_a_write_that_was_given_up_on_its_way_does_not_land_on_the_next` stands in for it.
-   - These were not tried: `clients:a_stall_shorter_than_the_lease_breaks_requests`, the control of `stopped-vms-are-counted-as-running-on-loan`, and the six of `rest:` that call `lent_address`.
-4. Set the expected failures in `tests/sim/CMakeLists.txt` anew. The clients draw other dice, so 7838 no longer fails, and CI's two tests of seeds cannot pass as they stand. Trace 11533 first.
-5. Run what has not been run: a build of every target, the rest of `tests/cluster`, the drills (whose `away` was rewritten), clang-tidy, the sanitizers, the fuzzers and the mutants.
-   `reply-released-early`, `answered-requests-run-again` and `moved-without-the-last-replies` are new. They apply, but have not been seen to be caught.
-6. Watch CI's time. `OneGuestWhoseRoundIsAborted` now has 7.7 million worlds.
-7. Time drains beside f4877fe on a quiet machine, and the first drain of busy old guests. The planner's rate of the link now includes clients' bytes, and the effect of that was not measured.
-8. Strike the mended defects from `README.md` and `open.md`, and list the first cost above there.
+These cannot be staged as they are written. The project has its own test of each situation.
+
+| check | our test |
+| --- | --- |
+| `deep-queue-breaks-a-lent-vms-requests` (K45, K46) | `HeldReply*` |
+| `cluster-pipeline-is-reordered-by-a-recall`, and an abort that breaks requests (K92) | `test_a_pipeline_is_answered_in_order_across_a_recall_and_an_abort`, `Homecoming.*` |
+| `transaction-runs-behind-a-moved-multi` | `test_no_client_gets_a_part_of_a_transaction_executed`; a recall sends no `MOVED` |
+| `given-up-write-lands-last-after-a-loan` | `test_a_write_that_was_given_up_on_its_way_does_not_land_on_the_next` |
+| The first four of `clients:`, with a cut, a frozen or dead agent, or a short stall | `test_and_across_the_death_of_an_agent`, `Homecoming.*`, and the seeds, in which no request may break without a leave |
+| `rest:`, a member with an old or empty disk | `test_old_disks.py` |
+| `rest:`, damage that is found or repeated | `test_audit.py`, `Damage*`, `LateDamage*`, `RepeatedCheckpoint*` |
+| `rest:`, a destination in doubt | `test_monitoring.py` |
+
+On d837e46c, the first two, the transaction and the first three of `clients:` held once they were staged by `vms_lent`.

@@ -1,13 +1,6 @@
 # Work that is in the history and not in the tree
 
-Two lines of work are merged into the history without their changes, so that they can be picked later. A merge would take them for merged, so pick their commits.
-
-## Clients stay on the source until the commit
-
-The commits are `469a55b7..d837e46c`. Read `git show d837e46c:journal/clients-stay-on-the-source.md` for the design, the runs, the costs and the steps that remain.
-
-It mends K45, K46 and the pipeline that a recall cuts short, in the exploration, the simulator and real processes. It has not had the whole suite, the sanitizers, the planted bugs, an independent check or a timing beside 0.1.0.
-Two things must be decided first: a lent VM's `address` stays the source's, and about 15 reproductions that wait for `MOVED` during a loan can no longer be staged as they are written.
+This work is merged into the history without its changes, so that it can be picked later. A merge would take it for merged, so pick its commits.
 
 ## Three stricter fault tests
 

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 import redis.asyncio
-from harness import GuestClient, apply_herd
+from harness import PAGE, GuestClient, apply_herd
 from test_known_defects import known_defect, promise
 
 
@@ -179,3 +179,13 @@ def test_so_does_one_that_several_tasks_use_at_once(cluster, vm):
         promise(not errors, errors)
 
     asyncio.run(follow())
+
+
+def test_busy_clients_do_not_count_against_the_bandwidth(cluster, vm):
+    id = lend(cluster)
+    client = GuestClient(vm["address"])
+    before = cluster.migration(id)["reverse_wire_bytes"]
+    for _ in range(2000):
+        client("GET", 1)
+    status = cluster.wait_for_migration(id, lambda status: status["vms_lent"] == 1)
+    assert status["reverse_wire_bytes"] - before < 1000 * PAGE

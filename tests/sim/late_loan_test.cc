@@ -84,6 +84,15 @@ TEST_F(SwampedLoan, NeitherKeepsThemWaitingNorHoldsTheDrainUp) {
   drain(Options::POSTCOPY);
 }
 
+// The audit of a pre-copy is over before any request has waited for long.
+TEST_F(SwampedLoan, GetsNoLeave) {
+  bandwidth_bits_per_s = 0;
+  for (const auto& [from, to] :
+       {std::pair(&source, &destination), std::pair(&destination, &source)})
+    world.network.wire(from->name(), to->name()).bits_per_s = 4e6;
+  drain(Options::PRECOPY);
+}
+
 class HeldReply : public Stage {
  protected:
   // The guest stays on loan while the source's audit is held up.

@@ -4,7 +4,7 @@ import dataclasses
 import time
 
 import pytest
-from harness import ABORTED, DONE, PAGE, wait_until
+from harness import ABORTED, DONE, wait_until
 from test_known_defects import known_defect, promise
 
 from .catalogue import DESTINATION, FAULTS, MODES, MOMENTS, SOURCE
@@ -36,11 +36,6 @@ def drain(rig, request, mode, flags):
         yield drain
 
 
-def memory_sent(status):
-    """The wire also carries the requests of lent guests' clients."""
-    return (status["shared_frames_sent"] + status["private_pages_sent"]) * PAGE
-
-
 def run_until(drain, share):
     """Starts the drain, and returns once this share of its footprint has been sent."""
     assert drain.run_to(MOMENTS["copying"])
@@ -48,7 +43,7 @@ def run_until(drain, share):
     wait_for(
         drain,
         lambda status: status["state"] != "admitting"
-        and memory_sent(status) > share * status["footprint_bytes"],
+        and status["wire_bytes"] > share * status["footprint_bytes"],
     )
 
 
@@ -101,7 +96,7 @@ def test_a_late_cut_suspends_the_drain_and_what_has_landed_stays(drain, faults):
     drain.rig.heal()
 
     report = assert_commits(drain, cut_at)
-    assert memory_sent(report) < 1.3 * report["footprint_bytes"]  # To start again takes 1.6.
+    assert report["wire_bytes"] < 1.3 * report["footprint_bytes"]  # To start again takes 1.6.
     drain.finish()
 
 

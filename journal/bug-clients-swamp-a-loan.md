@@ -1,0 +1,31 @@
+# Busy clients swamped a loan
+
+Independent checks of [the forwarded requests](clients-stay-on-the-source.md) found three defects.
+
+## A drain of 4 s took a minute
+
+**How it showed.** 40 VMs had 32 clients each that wrote whole pages, and `--bandwidth` was 10 Mbit/s. The drain took 54 to 68 s, and requests waited for up to 3.9 s.
+
+**Cause.** Requests were charged to `--bandwidth`, so every loan was recalled. After 15 s the source counted a wait only from the guest's last reply, which put no bound on it.
+
+**Fix.** Clients' bytes count neither against `--bandwidth` nor in a migration's figures (`Message::client_bytes`), as when they went straight to the destination. The limit on a wait always holds.
+If a loan ends while the waiting requests need over 300 ms of the link, the drain goes on as a pre-copy without loans. The half share of the link and the limit of four requests are gone.
+The case then took 3.7 s, with a longest wait of 0.18 s. With values that hardly compress it took 9.6 s, and clients waited for up to 1.4 s. These are single runs on a busy machine.
+
+We did not give loans up at the first recall, since any pause of the destination would then have cost a post-copy its mode.
+
+**Tests.** `SwampedLoan.*` replace a test that allowed any wait and 30 s. The simulator takes a drain's limit for the link's own, so only `test_busy_clients_do_not_count_against_the_bandwidth` shows the first part.
+
+**Cost.** The link carries clients' bytes on top of `--bandwidth`. A group whose clients fill the link stops for its last pages and its audit. If P10 does not allow so long a stop, the drain may have to give up.
+
+## Readers lost their connections at the commit
+
+**How it showed.** 12 VMs had 64 readers each, on a link of 10 Mbit/s. Leave came 200 ms after the handover, before any limit on a wait, and the last replies then took so long that all 768 connections were closed.
+
+**Fix.** On a short path a loan ends after 20 ms if its waiting requests need over 600 ms of the link itself, so it gets no leave (`SwampedLoan.GetsNoLeave`). A burst that arrives between the leave and the takeover is still not bounded.
+
+## `stall_ms` counted a wait after the takeover
+
+**How it showed.** The link was cut as the destination took a VM over. The VM served there after 0.2 s, but the figure was 2.46 s, the wait of one request at the old address.
+
+**Fix.** From leave on, the source counts a request's wait only if the VM is recalled. The destination reports the stops there. The test is `Stall.AndThoughARequestAtTheOldAddressWaitsForThatWord`.

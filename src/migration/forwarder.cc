@@ -18,6 +18,8 @@ constexpr int64_t kMostMessageBytes = 32 * kKiB;
 
 // Requests swamp a loan if they have waited for so long, and need the link for as long again.
 constexpr Duration kSwampedAfter = 300ms;
+// A link that has stalled seems to carry nothing, which is not the fault of a few requests.
+constexpr double kLeastSwampingBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -53,7 +55,8 @@ void Forwarder::tick(double link_bytes_per_s, bool capped) {
   for (const GuestIndex guest : group_.indexes()) {
     if (waiting_since(guest)) waiting_bytes += group_[guest]->lending()->queue().waiting_bytes();
   }
-  const double swamping_bytes = link_bytes_per_s * to_seconds(kSwampedAfter);
+  const double swamping_bytes =
+      std::max(link_bytes_per_s * to_seconds(kSwampedAfter), kLeastSwampingBytes);
   const bool backed_up = static_cast<double>(waiting_bytes) > swamping_bytes;
   // These cannot be answered in time. To wait and see would risk a leave, after which nothing could
   // bring them home.

@@ -88,7 +88,18 @@ void Borrower::send_last_replies() {
     add_excerpt(last, guest, loan, *std::move(replies));
     return true;
   });
-  if (!last.guests().empty()) *destination_.send().mutable_last_replies() = std::move(last);
+  const Instant now = destination_.now();
+  while (!last_replies_.empty() && now - last_replies_.front().first > kLeaseWait + kDoubtWait)
+    last_replies_.pop_front();
+  if (last.guests().empty()) return;
+  *destination_.send().mutable_last_replies() = last;
+  last_replies_.emplace_back(now, std::move(last));
+}
+
+std::vector<wire::Excerpts> Borrower::recent_last_replies() const {
+  std::vector<wire::Excerpts> recent;
+  for (const auto& [sent_at, replies] : last_replies_) recent.push_back(replies);
+  return recent;
 }
 
 void Borrower::review(GuestIndex guest) {

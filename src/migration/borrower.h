@@ -36,6 +36,8 @@ class Borrower {
   Status take_requests(const wire::Excerpts& requests);
   // Of the guests that have become residents, as far as they are known. It goes on by itself.
   void send_last_replies();
+  // Those that have been sent, for as long as a client may wait for them. A link can lose them.
+  std::vector<wire::Excerpts> recent_last_replies() const;
 
   // Puts the guest in line for a checkpoint if it needs one.
   void review(GuestIndex guest);
@@ -144,6 +146,7 @@ class Borrower {
   std::vector<GuestIndex> lent_;
   std::list<GuestIndex> line_;
   std::map<GuestIndex, uint32_t> kept_;  // With their loans, until their last replies are sent.
+  std::deque<std::pair<Instant, wire::Excerpts>> last_replies_;  // With when they were.
 
   uint32_t padding_asked_ = 0;
   uint32_t padding_left_ = 0;

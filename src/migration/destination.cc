@@ -209,6 +209,7 @@ void Destination::on_new_link() {
   for (const GuestIndex guest : group().indexes()) {
     if (borrower_) borrower_->retell_waits(guest);
   }
+  repeat(last_replies());
   if (!suspended()) {
     if (const std::optional<Abort> last = last_word()) return encode(*last, send());
     encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
@@ -436,6 +437,14 @@ std::string Destination::reason() const {
 
 std::optional<Abort> Destination::last_word() const {
   return importer_ ? last_word_of(protocol_) : std::nullopt;
+}
+
+std::vector<wire::Excerpts> Destination::last_replies() const {
+  return borrower_ ? borrower_->recent_last_replies() : std::vector<wire::Excerpts>();
+}
+
+void Destination::repeat(const std::vector<wire::Excerpts>& last_replies) {
+  for (const wire::Excerpts& each : last_replies) *send().mutable_last_replies() = each;
 }
 
 bool Destination::finished() const {

@@ -59,6 +59,9 @@ class Destination final : public Participant, public Reclaimable {
   std::string reason() const;
   // For a source that dials again, if it took the offer and has aborted.
   std::optional<protocol::Abort> last_word() const;
+  // Every new link begins with these, since the source hangs up if it is told of the end.
+  std::vector<wire::Excerpts> last_replies() const;
+  void repeat(const std::vector<wire::Excerpts>& last_replies);
 
   // Once it has finished. The tables grow with the guests, so it releases the lock to free them.
   void free_tables();

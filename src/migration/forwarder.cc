@@ -122,10 +122,10 @@ Status Forwarder::take_last_replies(const wire::Excerpts& replies) {
 
 // They go ahead of the word, unless that was read in etcd, or a request was just being executed.
 bool Forwarder::awaits_last_replies() const {
-  if (!source_.link_up() || source_.now() >= protocol_.state().facts.lease_end + kDoubtWait)
-    return false;
-  return std::ranges::any_of(source_.terms().all_guests(),
-                             [&](GuestIndex guest) { return waiting_since(guest).has_value(); });
+  if (source_.now() >= protocol_.state().facts.lease_end + kDoubtWait) return false;
+  return std::ranges::any_of(source_.terms().all_guests(), [&](GuestIndex guest) {
+    return is<Gone>(protocol_.loan(guest)) && waiting_since(guest).has_value();
+  });
 }
 
 bool Forwarder::is_away(GuestIndex guest) const {

@@ -27,7 +27,7 @@ class Forwarder {
   bool pack(Message& message);
 
   Status take_last_replies(const wire::Excerpts& replies);
-  bool awaits_last_replies() const;  // To close the link now would break requests.
+  bool awaits_last_replies() const;  // Of a guest that has moved, and whose clients still wait.
 
   // Since when the oldest request has waited on this loan, if any does.
   std::optional<Instant> waiting_since(GuestIndex guest) const;

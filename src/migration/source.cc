@@ -305,13 +305,23 @@ void Source::step(const Event& event) {
   if (at_end(commit) || (is<source_commit::Settling>(commit) && !link_up_)) lender_.close();
   if (!protocol_.finished()) return;
   report_.note_end();
-  if (finished_ || forwarder_.awaits_last_replies()) return;
+  if (finished_ || seeks_last_replies()) return;
   finished_ = true;
   wake(Duty::kAttend);
   for (const auto& vm : group()) dismiss(*vm);
 }
 
+bool Source::seeks_last_replies() const {
+  return at_end(protocol_.state().commit) && !finished_ && !hung_up_ &&
+         forwarder_.awaits_last_replies();
+}
+
 void Source::carry_out(const Send& sent) { encode(sent.message, send()); }
+
+void Source::carry_out(HangUp) {
+  link_up_ = false;
+  hung_up_ = true;
+}
 
 void Source::carry_out(Pause pause) {
   pausing_[pause.guest] = std::make_unique<Vm::Stop>(*group()[pause.guest]);

@@ -38,9 +38,11 @@ class Source final : public Participant {
   const protocol::SourceProtocol& rules() const { return protocol_; }
   // One that is only cut off is replaced too, if the migration would wait out a whole dial.
   bool wants_link(bool cut_off) const {
-    if (!link_up()) return protocol_.suspended();
+    if (!link_up()) return protocol_.suspended() || seeks_last_replies();
     return cut_off && terms().resume_within >= kSilenceLimit && !finished();
   }
+  // It has ended, but clients wait for replies that a new link would bring.
+  bool seeks_last_replies() const;
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
   api::Migration status() const { return report_.status(); }
@@ -73,7 +75,7 @@ class Source final : public Participant {
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
   // Its dial may have been under way since before the wait for a link ended.
-  void on_new_link() override { link_up_ = protocol_.suspended(); }
+  void on_new_link() override { link_up_ = protocol_.suspended() || seeks_last_replies(); }
   bool produce_requests(Message& message) override { return forwarder_.pack(message); }
   Duration longest_grant() const override { return forwarder_.longest_grant(); }
   void guest_signalled(Vm& vm) override;
@@ -92,7 +94,7 @@ class Source final : public Participant {
   void send_handover();
 
   void carry_out(const protocol::Send& sent);
-  void carry_out(protocol::HangUp) { link_up_ = false; }
+  void carry_out(protocol::HangUp);
   void carry_out(protocol::Pause pause);
   void carry_out(protocol::HandOver handover);
   void carry_out(protocol::Redirect redirect);
@@ -116,6 +118,7 @@ class Source final : public Participant {
   wire::Pages returned_;        // Those of the last Returned.
   uint32_t guests_booted_ = 0;  // On the destination, while it builds.
   bool finished_ = false;       // The protocol has, and the last replies have arrived.
+  bool hung_up_ = false;        // The destination has said all that it will.
 
   // Leases go by the round trip of the empty path, which a slow link never shows again once the
   // copy has begun. So the copy lets the first heartbeat after the Accept go ahead of it.

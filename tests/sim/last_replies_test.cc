@@ -7,6 +7,8 @@ namespace {
 
 using api::Migration;
 
+constexpr Duration kShortCut = Carrier::kCutOffAfter + 200ms;
+
 class AcrossTheCommit : public Stage {
  protected:
   // The leave is held up on the wire.
@@ -31,6 +33,12 @@ class AcrossTheCommit : public Stage {
       act();
     });
   }
+  void at_takeover(const std::function<void()>& act) {
+    world.scheduler.spawn([=, this] {
+      EXPECT_TRUE(world.await([&] { return count(Kind::kLastReplies) > 0; }, 2s, 10us));
+      act();
+    });
+  }
   // The leave has come, and the commit takes long enough for a request to be executed first.
   void commit_slowly(const Filter& late) {
     world.etcd.latency = 10ms;
@@ -39,6 +47,21 @@ class AcrossTheCommit : public Stage {
   }
   static bool replies(const Crossing& crossing) {
     return crossing.header.has_checkpoints() || crossing.header.has_last_replies();
+  }
+  // As TCP would, which sleeps through the end of a cut.
+  void keep_link_silent() {
+    Circuit& circuit = *world.network.circuit_of(move->id);
+    for (size_t stream = 0; stream < circuit.streams(); ++stream)
+      circuit.cuts_of_stream(stream) = 1;
+    release();
+  }
+  // The write has been executed on the destination, so it cannot be sent on.
+  void expect_answer_after_the_cut() {
+    EXPECT_TRUE(writer.write(1, kShortCut + 250ms));
+    EXPECT_EQ(writer.redirects(), 0);
+    EXPECT_EQ(finish(), Migration::COMMITTED);
+    world.scheduler.sleep(1s);
+    EXPECT_TRUE(writer.read(1, kPatience));
   }
 
   const Names vms = make_guests(1, 0.5);
@@ -81,6 +104,44 @@ TEST_F(AcrossTheCommit, ASourceThatReadsTheWordInEtcdWaitsForTheLastReplies) {
   EXPECT_TRUE(writer.write(1, 2s));
   EXPECT_EQ(writer.redirects(), 0);
   EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+// The source dials while it is cut off, and the new link takes the place of the one that has them.
+TEST_F(AcrossTheCommit, TheLastRepliesOutliveAShortCut) {
+  commit_slowly(replies);
+  at_takeover([&] {
+    cut_link(1);
+    keep_link_silent();
+    world.scheduler.sleep(kShortCut);
+    cut_link(0);
+  });
+  expect_answer_after_the_cut();
+}
+
+TEST_F(AcrossTheCommit, TheyOutliveACutThatHidesTheWordToo) {
+  commit_slowly(replies);
+  at_takeover([&] {
+    cut_link(1);
+    keep_link_silent();
+    etcd_cuts(source) = 1;
+    world.scheduler.sleep(kShortCut);
+    cut_link(0);
+    world.scheduler.sleep(300ms);
+    etcd_cuts(source) = 0;
+  });
+  expect_answer_after_the_cut();
+}
+
+TEST_F(AcrossTheCommit, ADestinationThatHasFinishedRepeatsThem) {
+  commit_slowly(replies);
+  at_takeover([&] {
+    cut_link(1);
+    world.network.circuit_of(move->id)->reset();
+    world.scheduler.sleep(kShortCut);
+    release();
+    cut_link(0);
+  });
+  expect_answer_after_the_cut();
 }
 
 TEST_F(AcrossTheCommit, IfThoseAreLostAWriteIsNotSentOn) {

@@ -1,4 +1,4 @@
-// An agent that is stopping begins nothing that it would leave half done.
+// An agent that is stopping leaves nothing half done.
 
 #include "sim/stage.h"
 
@@ -39,6 +39,39 @@ TEST_F(Stopping, ADestinationTakesNoVm) {
   EXPECT_EQ(finish(), api::Migration::REFUSED);
   EXPECT_THAT(move->ending->reason(), HasSubstr("is stopping"));
   EXPECT_TRUE(write(group.at(0), 0));
+}
+
+class StoppingAtTheCommit : public Stopping {
+ protected:
+  void SetUp() override {
+    world.etcd.latency = 10ms;
+    start(group, Options::POSTCOPY);
+    AWAIT(count(Kind::kLeave) == 1 && copy(group[0], destination).is(Standing::kInDoubt));
+  }
+  // The agent exits as soon as it may.
+  void expect_stop_to_leave_it_moved() {
+    begin_to_stop(destination);
+    destination.kill_agent();
+    EXPECT_TRUE(copy(group[0], destination).is(Standing::kResident));
+    EXPECT_TRUE(world.await([&] { return copy(group[0], source).is(Standing::kGone); }, 1s));
+    cut_etcd(0);
+    destination.restart();
+    EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  }
+
+  const Names group = make_guests(1);
+};
+
+TEST_F(StoppingAtTheCommit, ADestinationSeesItThrough) { expect_stop_to_leave_it_moved(); }
+
+TEST_F(StoppingAtTheCommit, ADestinationThatMayHaveWrittenItsListWaitsForEtcd) {
+  AWAIT(copy(group[0], destination).metadata().committed.load());
+  cut_etcd(1);
+  world.scheduler.spawn([&] {
+    world.scheduler.sleep(20s);
+    etcd_cuts(destination) = 0;
+  });
+  expect_stop_to_leave_it_moved();
 }
 
 }  // namespace

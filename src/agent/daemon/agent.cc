@@ -290,7 +290,10 @@ void take_no_more_vms(Host& host) {
   host.registry.sign_off().IgnoreError();
   const Locked locked(host.lock);
   host.lock.wait_until(
-      [&]() REQUIRES(host_lock) { return host.hypervisor.select(lacks_a_process).empty(); },
+      [&]() REQUIRES(host_lock) {
+        migrations.finish_takeovers();
+        return host.hypervisor.select(lacks_a_process).empty();
+      },
       Duration::max());
   quit(ok());
 }

@@ -93,6 +93,7 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   {
     const Locked locked(host_.lock);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
+    if (ending) destination_->repeat(ending->last_replies);
     if (ending && ending->last_word) encode(*ending->last_word, destination_->send());
     if (dead && !dead->empty())
       encode(protocol::Failing{ending->reason, *dead}, destination_->send());
@@ -170,6 +171,7 @@ void Inbound::finish() {
     const Locked locked(host_.lock);
     const MutexLock lock(mutex_);
     if (record_) last_word_ = destination_->last_word();
+    last_replies_ = destination_->last_replies();
     was_under_way = std::exchange(attempt_, std::nullopt).has_value();
     next_link_.reset();
   }
@@ -223,6 +225,11 @@ std::optional<api::Migration> Inbound::status() const {
 std::optional<protocol::Abort> Inbound::last_word() const {
   const MutexLock lock(mutex_);
   return last_word_;
+}
+
+std::vector<wire::Excerpts> Inbound::last_replies() const {
+  const MutexLock lock(mutex_);
+  return last_replies_;
 }
 
 std::optional<MigrationEntry> Inbound::read(const std::string& id) const {

@@ -18,6 +18,7 @@ class Inbound {
     std::string reason;
     std::optional<protocol::Abort> last_word;
     bool unsettled = false;  // This agent has yet to finish with what the last one left of it.
+    std::vector<wire::Excerpts> last_replies;
   };
 
   // For one that an earlier agent left.
@@ -39,10 +40,16 @@ class Inbound {
   bool recovering() const { return recovering_; }
   // Takes a new link, if it is for this migration and that is still under way. Thread-safe.
   bool relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& link);
+  // Whether it has taken guests over, and has yet to give its word by the link and in etcd.
+  bool gives_word() const REQUIRES(host_lock) {
+    return destination_ && !destination_->moved().empty();
+  }
   // As far as this end knows. Empty for a dry run, which has no record. Thread-safe.
   std::optional<api::Migration> status() const;
   // From when it takes no more links, if it took the offer and has aborted. Thread-safe.
   std::optional<protocol::Abort> last_word() const;
+  // Likewise from then on, of the guests that it has taken over. Thread-safe.
+  std::vector<wire::Excerpts> last_replies() const;
 
  private:
   Destination::Ticket fetch_ticket();
@@ -72,6 +79,7 @@ class Inbound {
   std::optional<api::Migration> status_ GUARDED_BY(mutex_);
   std::optional<uint32_t> attempt_ GUARDED_BY(mutex_);  // The newest, while it takes links.
   std::optional<protocol::Abort> last_word_ GUARDED_BY(mutex_);
+  std::vector<wire::Excerpts> last_replies_ GUARDED_BY(mutex_);
   std::shared_ptr<Carrier> next_link_ GUARDED_BY(mutex_);
 };
 

@@ -1,10 +1,13 @@
 #include "agent/host/migrations.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
 #include "agent/host/arrived.h"
 #include "agent/host/migration_options.h"
+#include "agent/host/quarantine.h"
 #include "registry/validation.h"
 
 namespace caravan {
@@ -42,6 +45,12 @@ Status check_id_is_new(Host& host, const std::string& id) {
   const Status found = host.registry.migration(id).status();
   return found.ok() ? id_taken(id) : absl::IsNotFound(found) ? ok() : found;
 }
+
+bool is_committing_here(const Vm& vm) {
+  return vm.is<copy_state::InDoubt>() && vm.observer != nullptr && !is_quarantined(vm);
+}
+
+bool awaits_takeover(const Vm& vm) { return is_committing_here(vm) && vm.metadata().committed; }
 
 }  // namespace
 
@@ -278,13 +287,15 @@ void Migrations::cancel_all(const std::string& reason) {
   for (const auto& [id, outbound] : all) outbound->cancel(reason);
   const Locked locked(host_.lock);
   host_.lock.wait_until(
-      [&] {
+      [&]() REQUIRES(host_lock) {
+        if (!host_.hypervisor.select(is_committing_here).empty()) return false;
         return std::ranges::all_of(all, [](const auto& entry) {
           const api::Migration status = entry.second->status();
           return is_final(status) || awaits_operator(status);
         });
       },
       kSilenceLimit + kLeaseWait);
+  finish_takeovers();
   // Once this agent has gone, only etcd can repeat the ends that it has reported.
   const auto unrecorded = [&](const auto& entry) {
     const api::Migration status = entry.second->status();
@@ -297,6 +308,27 @@ void Migrations::cancel_all(const std::string& reason) {
       kSilenceLimit);
 }
 
+void Migrations::finish_takeovers() {
+  const auto none_waits = [&]() REQUIRES(host_lock) {
+    return host_.hypervisor.select(awaits_takeover).empty();
+  };
+  const auto words_given = [&]() REQUIRES(host_lock) {
+    const MutexLock lock(mutex_);
+    for (const auto& inbound : inbound_) {
+      if (inbound->gives_word()) return false;
+    }
+    return true;
+  };
+  do {
+    while (!host_.lock.wait_until(none_waits, kSilenceLimit)) {
+      spdlog::warn(
+          "the agent stops once etcd has settled the commit of VM {}, or it may run nowhere",
+          host_.hypervisor.select(awaits_takeover).front()->name());
+    }
+    host_.lock.wait_until(words_given, kSilenceLimit);
+  } while (!none_waits());
+}
+
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
   {
     const MutexLock lock(mutex_);
@@ -304,7 +336,8 @@ void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link
       if (inbound->relink(hello, link)) return;
     }
   }
-  const std::optional<Inbound::Ending> ending = ending_of(hello);
+  std::optional<Inbound::Ending> ending = ending_of(hello);
+  if (ending) ending->last_replies = last_replies_for(hello);
   const auto inbound =
       std::make_shared<Inbound>(host_, hello.migration(), hello.source(),
                                 ending ? std::nullopt : std::optional(hello.attempt()));
@@ -341,6 +374,16 @@ std::optional<protocol::Abort> Migrations::last_word_for(const wire::Hello& hell
     if (each.id == hello.migration() && each.source == hello.source()) return each.abort;
   }
   return std::nullopt;
+}
+
+// An Inbound lingers for about as long as the source's clients wait.
+std::vector<wire::Excerpts> Migrations::last_replies_for(const wire::Hello& hello) const {
+  const MutexLock lock(mutex_);
+  for (const auto& inbound : inbound_) {
+    if (inbound->id() != hello.migration() || inbound->source() != hello.source()) continue;
+    if (auto replies = inbound->last_replies(); !replies.empty()) return replies;
+  }
+  return {};
 }
 
 }  // namespace caravan

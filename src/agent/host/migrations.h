@@ -55,12 +55,18 @@ class Migrations {
   Status recover();
   // At an operator's word.
   Result<api::Migration> cancel(const std::string& id, const std::string& reason);
-  // Returns once those from this host have ended, or after a few seconds.
+  // Returns once those from this host have ended and those to it have no commit open, or after a
+  // few seconds. But it waits as `finish_takeovers` does.
   void cancel_all(const std::string& reason);
+  // Returns once no guest waits here to be taken over after a commit that has won. The list may
+  // have been written, and then no other agent can run them, so this has no limit. Keep the lock
+  // from then on, or another commit may win.
+  void finish_takeovers() REQUIRES(host_lock);
 
  private:
   std::optional<Inbound::Ending> ending_of(const wire::Hello& hello) const;
   std::optional<protocol::Abort> last_word_for(const wire::Hello& hello) const;
+  std::vector<wire::Excerpts> last_replies_for(const wire::Hello& hello) const;
   void end_dry_runs(const api::StartMigrationRequest& request, const std::string& id)
       REQUIRES(host_lock);
   Result<Group> choose_group(const api::StartMigrationRequest& request) const REQUIRES(host_lock);

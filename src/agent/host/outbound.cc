@@ -160,7 +160,7 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   std::optional<Result<std::shared_ptr<Carrier>>> link;
   while (!(link = dialling.result(kPollInterval))) {
     const Locked locked(host_.lock);
-    if (at_end(source_->rules().state().commit))
+    if (at_end(source_->rules().state().commit) && !source_->seeks_last_replies())
       return error(Code::kCancelled, "the migration has ended");
   }
   had_link_ |= link->ok();

@@ -107,7 +107,7 @@ class VmBatch {
     const Arena& arena = host_.store().arena();
     Reservation reservation(host_.store());
     if (!reservation.grow_to(wanted.frames()))
-      return host_.out_of_memory("the merged pages", wanted.frames());
+      return host_.out_of_memory("the merged pages", wanted.frames(), reservation.frames());
     Pins pool(host_.store());
     while (pool.size() < wanted.frames()) {
       const uint64_t seed = mix(wanted.seed(), pool.size());

@@ -101,5 +101,6 @@ so each file also names a test that is.
 | [bug-clients-swamp-a-loan.md](bug-clients-swamp-a-loan.md), [bug-late-take-back.md](bug-late-take-back.md) | Clients that ask for more than a loan carries; a take-back that came a second late |
 | [switching-off.md](switching-off.md) | Who may say that a host can be switched off |
 | [unreadable-templates.md](unreadable-templates.md) | Why a failed read of a template is no verdict |
+| [checks-of-rolls-and-the-loan.md](checks-of-rolls-and-the-loan.md) | What independent checks of rolls, placement and the new loan ran and found |
 | [bugs.md](bugs.md) | Each bug that was found up to 411e67d |
 | `bug-*.md` | One file for each later bug: how it showed, its cause, its fix, its test, and what the fix cost |

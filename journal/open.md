@@ -13,10 +13,10 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **`--store-file` empties a foreign file that begins with zeros and has exactly the new store's size,** since 0.1.0 left no mark. Without extended attributes, any store's size will do. The test is `test_a_foreign_file_of_exactly_a_stores_shape_is_left_whole`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
 1. **A stray member that was restored from a snapshot is followed while all the others are silent.** The test is `test_a_stray_member_that_was_restored_is_not_followed`.
+1. **Members' images from before two changes of their key pass for current,** since a stamp is sealed with two keys ([the entry](bug-old-members-cannot-read-a-seal.md)). It has no test.
 1. **A host that gets a new name, state folder and address at once counts as a second host,** so its drain ignores the older VMs. For VMs that an earlier build started, the name and the folder are enough. The test is `test_a_host_with_a_new_name_folder_and_address_is_not_empty`.
 1. **While a host's agent is stopped, a clone can get its name,** if NAT hides the host's address or it last registered with an earlier build ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). The test is `test_also_if_the_hosts_calls_never_came_from_its_address`.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
-1. **While a VM's process is stopped, a long pipeline that is given up on an older connection can land on a write that follows within some 40 ms, if that write's client has stopped sending.** See [the entry](bug-late-tail-of-a-pipeline.md): `Process.KnownDefectNorSuchAOneThatWasAcceptedBeforeAFreeze`.
 1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). It has no test.
 1. **VMs that 0.1.0 started keep its bugs of order until they move,** since their processes run its program. It has no test.
 
@@ -28,73 +28,36 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### An order acts late, or against what was said
 
-1. **A cancelled roll's drain commits** if its source stands still for some seconds: `cancelled-rolls-drain-commits-afterwards`. It also does if nobody reads the runner's output, and `fleet cancel` then hangs: `unread-runner-log-defeats-fleet-cancel`.
-1. **`fleet cancel` aborts every open migration from the host,** an operator's own included: `fleet-cancel-aborts-anothers-migration`.
-1. **The start of a migration has no order's number,** so one that exited with 5 can still arrive late ([orders.md](orders.md)). It has no test.
+1. **A drain of a host without VMs opens no record, so nothing fences it.** One that was called off because its agent stood still can cordon the host later: `test_a_drain_of_an_empty_host_that_was_called_off_sets_no_cordon`. Through the API, it ignores its provisos: `empty-drain-ignores-its-provisos`.
 1. **An agent that dies while a revival's answer is lost forgets the revival,** and the command must be repeated ([bug-failed-revival.md](bug-failed-revival.md)). The test is `test_a_revival_whose_reply_is_lost_outlives_its_agent`.
 
 ### A report is untrue
 
-1. **After a restore and `--give-up` of its destination, a move that committed stays `aborted`,** and `migration cancel` exits with 0 while the VM runs there. A host that was given up counts as having reported: `given-up-destination-makes-a-move-aborted`.
-1. **A forgotten migration's last copy that dies in a reboot is put in `resolved_vms`,** as any absent copy is: `report-calls-a-lost-copy-resolved`.
-1. **An agent that waits to stop is listed as `ready`,** so a plain drain can choose it and be refused. Nothing tells placement. It has no test.
+1. **After a restore, a silent host's VM is in no listing once its recorded namesake is deleted,** since a finding does not say whether its copy runs: `test_a_silent_hosts_vm_is_still_listed_once_its_namesake_is_deleted`.
+1. **`certs renew` promises a renewal to a host that is down and has an earlier key** than the folder, which it can never take: `renewal-is-promised-to-a-host-with-another-key`.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
-
-### A roll loses track
-
-1. **A roll's notes of which VMs were put together go stale,** since they go by counts and names, one to a host, and are made before the drain.
-   It skips or fails a refill: `deleted-vm-makes-a-roll-skip-its-refill`, `second-doubling-on-one-host-is-never-undone`, `dead-vm-keeps-a-roll-from-ever-refilling`.
-   It moves the wrong VM: `refill-takes-a-namesake-from-another-site`. It misreports them: `roll-says-that-vms-which-never-moved-are-doubled-up`, `cancelled-roll-does-not-name-the-vms-it-doubled-up`.
-1. **A roll's plan overlooks a refill's memory and an operator's cordon:** `dry-run-promises-a-refill-that-cannot-fit`, `cordoned-host-uses-up-the-rolls-only-spare`.
-1. **A roll never splits a host's VMs,** so it services none of three hosts that are 60% full: `roll-without-a-spare`.
-1. **A roll waits for an open migration with no limit:** `roll-waits-for-ever-beside-a-quarantine`, `roll-waits-for-ever-for-a-dead-destination`.
-1. **A roll fails a sound host.** It takes the registry's silence for the agent's: `etcd-outage-fails-a-host-that-never-left`. It takes a deletion for a loss: `roll-fails-a-host-for-a-template-that-was-deleted-on-purpose`.
-1. **A roll's late drain leaves a cordon in the operator's name:** `roll-leaves-its-own-cordon-as-an-operators`.
-1. **`fleet retry` upsets a roll's counts.** The host no longer counts as unavailable: `retried-host-stops-counting`. The resume forgives no failure: `resume-after-a-retry-halts-at-once`.
-1. **`fleet retry` searches only each site's latest roll:** `fleet-retry-misses-the-roll-of-its-host`.
 
 ### A command hangs or fails, or an agent ends
 
-1. **A hung sync of a large template holds `vm create` for up to an hour,** since one sync is allowed 8 s for each MB: `hung-sync-of-a-larger-template-holds-a-creation`. Syncing in slices should mend it.
 1. **An old copy of the authority's folder can issue a key that is revoked already,** if it revokes and issues in an outage after another copy has revoked that name. A revocation closes a block of generations, so as to trust no clock: `closed-block-shuts-out-a-later-key`. That worked at 469a55b7, where a revocation could miss a key.
-1. **`etcd snapshot` fails just after the leader has died,** since it asks the members only once: `snapshot-fails-while-a-leader-is-elected`.
 1. **gRPC aborts an agent or a member as it starts, if the kernel refuses its first epoll or eventfd.** The unit starts another. `FATAL_AT_THE_START` in `test_refusal_sweep.py` lists those calls.
 1. **One injected `ENOBUFS` from `sendmsg` kept a starting member from serving for 60 s.** It was seen once and not traced. It has no test, since the sweep injects `ENOMEM` there.
 1. **An agent of 0.1.0 can abort inside gRPC when the upgrade stops the bare etcds.** An independent check saw that in 7 of 27 runs, each after a `certs renew`. Its VMs should run on, as after any crash. The cause was not traced, and it has no test. Today's programs outlived 24 such stops.
 
 ### A drain ends that should go on
 
-1. **A drain keeps choosing a neighbour that cannot take the VMs,** beside one that can. That neighbour has a wrong MTU, lacks the guest's program, or has just refused:
-   `drain-never-tries-the-neighbour-that-it-can-reach`, `host-that-can-start-no-vm-is-ready-and-draws-every-drain`, `neighbour-that-refuses-hides-every-split`.
-1. **Placement does not count the frames that would give way,** as admission does: `group-without-a-link-does-not-give-way-to-a-plain-drain`.
-1. **A drain that starts during a cut is refused after 3 s,** whatever `--resume-within` says: `short-cut-at-the-start-refuses-a-drain`.
-1. **A dead VM of a `--stay` rule keeps its host from a drain.** Rules count it, and `--except` does not take it: `dead-pinned-vm-keeps-its-host-from-a-drain`.
-1. **`drain --split` cordons at the wrong time:** `split-drains-a-host-without-cordoning-it`, `refused-split-leaves-its-host-cordoned`.
-1. **120 migrations at once lose links on a busy machine,** in spite of [their one pool](bug-many-migrations-abort.md): `many-migrations-at-once-lose-their-links`.
-   In four runs on six shared processors, at loads of 57 to 316, they lost 368, 42, 3 and 5 links. In the first, 76 aborted. In the next two, one and three commands exited with 1, for a cause that we did not find. Every VM ran on. No run had a quiet machine.
+1. **A roll never splits a host's VMs,** so it services none of three hosts that are 60% full. Its dry run and its error say so: `roll-without-a-spare`.
+1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and then aborts and says why. It has no test.
+1. **120 migrations at once lose links on a busy machine.** The links come back, and none of the migrations aborted in four runs. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
 1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
    ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
 
-### A VM is silent for too long, or a group is parted
+### A client waits for too long, or its request fails
 
-[Work that has not landed](unlanded-work.md) mends the cut pipeline and both defects of deep queues.
-
-1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
-   ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
-1. **redis-py's asyncio `RedisCluster` fails its first command after each move.** See [the entry](bug-cluster-clients-miss-a-move.md): `test_asyncios_cluster_client_follows_each_move`, `asyncio-clients-with-equal-requests-fail-at-a-move`.
-1. **On a link of 30 ms, the worst stall can pass the 90 ms that its test allows,** as it does in 0.1.0 with other seeds ([suite.md](suite.md)): `Outcome.IsWithinItsLimits/LumenfieldOnALongLink`.
-1. **A recall cuts short a pipeline whose requests come one by one, or one that goes on for 5 s.** Release 0.1.0 does not. See [the entry](bug-recall-closes-a-pipeline.md): `Order.KnownDefectAPipelineThatArrivesOneByOneAcrossARecallIsAnsweredToItsEnd`.
-1. **After eight minutes in doubt, an old address does not answer `MOVED` after the commit.** The news of a commit does not say how old it is, so to renew the redirection on it could name another VM's address
-   ([bug-no-redirect-after-long-doubt.md](bug-no-redirect-after-long-doubt.md)). The test is `KnownDefect.AnOldAddressRedirectsAfterNineMinutesInDoubt`.
-1. **Without an agent, a write to a page that was once shared waits, although it needs no frame.** Nothing lifts the page's protection when the others have gone
-   ([bug-own-page-needs-an-agent.md](bug-own-page-needs-an-agent.md)). The test is `KnownDefect.AGuestWritesItsOwnPageWithoutAnAgentOnceItsCloneIsGone`.
-1. **Behind a deep queue on a short path, a lent VM's client waits for over 1 s,** against P4. For a write whose checkpoint has been sent, the only other choice is to break the request. Other requests could be sent home sooner
-   ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The test is `HeldReplyAtEachPhase.KeepsNoClientWaitingForOverASecond`. It also expects a wait of over 1.5 s in some phases, which is more than one round trip explains.
-1. **When the way back of a post-copy falls to 200 kbit/s, a client sometimes waits for over 1 s,** against P4. On a busy machine 10 of 20 runs saw 1.01 to 1.10 s, and 9 of 20 missed the limit at 469a55b7 too. It is probably the defect above, but was not traced. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle[200kbit-postcopy]` used to demand that limit. It is now allowed to miss it, and must pass its other checks.
-1. **A cut just after a slow start keeps a VM silent for up to 1.6 s on a short path,** against P4. The source waits out a lease that it granted while every round trip had been long
-   ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `KnownDefect.AGuestIsHomeWithinASecondOfACutThatFollowsASlowStart`.
-1. **A queue that holds every answer up for longer than a lease, or makes a round trip of over 3 s, breaks requests,** against P4. Reads and idle connections are closed too, though they could be sent home
-   ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The tests are `HeldReply.KeepsItsConnectionBehindQueuesOfSeconds` and the one that follows it, and `deep-queue-breaks-a-lent-vms-requests`.
+1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
+1. **After a freeze and half a second of lost packets, a long pipeline that another write overtakes is closed after one byte of a reply.** It is not executed. Release 0.1.0 serves it, but lets one that was given up overwrite a later write ([the entry](bug-late-tail-of-a-pipeline.md)): `pipeline-is-cut-off-after-one-byte-of-its-reply`.
+1. **After eight minutes in doubt, an old address does not answer `MOVED` if its agent restarts, or the registry misses its one question** ([bug-no-redirect-after-long-doubt.md](bug-no-redirect-after-long-doubt.md)). It has no test.
+1. **If a path that was slow from the start is cut within 0.1 s of its recovery, a client waits for up to 1.6 s,** against P4. The source has not yet heard that the long lease was replaced ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `SlowStart.KnownDefectAndOfOneThatComesJustAsThePathRecovers`.
 
 ### An agent or a host is burdened
 
@@ -103,11 +66,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ## No longer shown, but not known to be mended
 
-Each had a script that failed on 0.1.0 and now passes. A change can make a timed fault miss, so their causes may remain. We did not trace why they pass.
+This had a script that failed on 0.1.0 and now passes. A change can make a timed fault miss, so its cause may remain. We did not trace why it passes.
 
-- After 8 s without the registry, a standby took a roll from its live runner.
-- A roll's dry run never ended on a machine that lacked the time zone of its window.
-- `drain --split` parted a VM from its clone, though a split that kept them together fitted.
 - Two hosts whose clocks were 40 days ahead erased the fleet's events.
 
 ## Seen before, and not since
@@ -129,10 +89,19 @@ Independent checks saw these once, or read them in the code, and had no time for
 
 - Listings use plain reads, which may be stale after a member was paused.
 - Just after a restore a name can be `lost` before it passes to a live VM, and an operator may delete that one in between.
-- `host delete` judges copies by name, so a namesake could hide a last copy.
 - With its database missing and its log damaged, `snapshot --data-dir` saved 28 of 60 rules and exited with 0. One damaged sector passed both a snapshot and its restore. Both were seen before the mends to snapshots.
-- `vm pagemap -o json` prints raw bytes. `PauseVms` with uids and no names pauses nothing. The JSON of `drain --split` has no `quarantined_vms` at its top.
-- A distant operator's `fleet cancel` may starve beside a busy runner.
+- `vm pagemap -o json` prints raw bytes. `PauseVms` with uids and no names pauses nothing.
+- A repeated `template delete --force` without `--digest` goes on to the untagged file.
+- A host's name that was deleted before the snapshot, and used again after it, is not awaited through the members' notes.
+- An `etcd upgrade` that is refused for a revoked operator may already have turned etcd's access control off.
+- `snapshot --data-dir` keeps the entries that a cut-off leader had not committed.
+- After a deletion without `--force`, a VM's copy in quarantine can still be revived.
+- After a restore, `host delete --force` can list a VM as lost although another host has a stopped copy of it.
+- If a source reboots during a roll's drain or refill, the roll exits with 0 and does not name the lost VMs.
+- If a VM is deleted between two rounds of offers, `drain --split` exits with 2 and does not plan again.
+- `template prune` exits with 1 after it has pruned the other hosts, if one host is silent.
+- `CaravanCordonForgotten` counts its three days anew after each outage of the registry.
+- `migrate --bandwidth unlimited` is refused, although the guide gives that as the default.
 
 These are leads from reading 0.1.0. Nobody has reproduced them, or checked them against the registry.
 
@@ -162,6 +131,7 @@ These are how Caravan is, and could be better.
 
 ### The commit
 
+- If the link or the source's agent dies between the leave and the last replies, the connections that wait are closed after about 2.5 s ([clients-stay-on-the-source.md](clients-stay-on-the-source.md)).
 - Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word. It may have acknowledged writes by then, so only an operator can choose the older copy.
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy. That source needs the record to settle its own copies if it returns, and `host delete --force` closes it if it does not.
 - `quarantined_vms` does not name the destination's quarantined copies. The reason and `host show` do. The field is [documented](../docs/api.md) as the source's.
@@ -185,6 +155,8 @@ These are how Caravan is, and could be better.
 
 ### Rolls and rules
 
+- The search for a split is exhaustive up to ten VMs on four hosts. Beyond that it can miss one that only just fits.
+- A frozen source that never hears of `fleet cancel` can still commit. The command then exits with 5.
 - A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)). The guide says so, and `--max-parallel` is only an upper limit.
 - Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label. The promise is of commands that start a move.
 - A window limits only when a host begins. A drain, a hook or a refill's retry may run past its end. That is what is promised, and to stop halfway would leave a host out of service.
@@ -193,7 +165,6 @@ These are how Caravan is, and could be better.
 ### Templates, hosts and clients
 
 - redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients). Each of those is an error at the client, and never a wrong answer or a lost write.
-- If the link is cut after a VM has sent all its digests, the destination closes its clients' connections until it hears from the source, and sends nobody home ([bug-redirects.md](bug-redirects.md)). It cannot know that the source would not send them back.
 - A VM speaks only the part of RESP2 that the interface lists. So a client that wants `MULTI`, RESP3 or several nodes gets an error, and never a wrong answer ([bug-redis-clients.md](bug-redis-clients.md)).
 - A write that a client gave up can land after its next one, if the network has not yet delivered the close ([bug-stale-write-lands-last.md](bug-stale-write-lands-last.md)). A request with no reply may take effect at any later time, so the record is still linearizable.
 - An order whose answer is lost may have been carried out ([bug-lost-answers.md](bug-lost-answers.md)). No protocol can tell while the other end is silent, and the error says what is known.
@@ -256,7 +227,6 @@ These were measured before the fixes that followed 411e67d.
 - CI's sweep fails four kinds of system call. The wide one, `CARAVAN_SWEEP`, had 27 failures in 550 cases and has not been run since their mends. It leaves out `fcntl`, and reads and writes of a running service.
 - The sweep of lost replies covers orders to the registry, and not those to agents.
 - The simulator's judge of standstills stops watching a whole migration once a restore has left some of it in quarantine. It should excuse only those VMs.
-- K100's tests are still looser than in 0.1.0 ([unlanded-work.md](unlanded-work.md)).
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
 - The event `Forgotten` is not in the exploration.

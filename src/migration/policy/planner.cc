@@ -341,7 +341,7 @@ std::string Planner::strategy(const Situation& now) const {
   if (!lends(now)) {
     return fmt::format("{}, so VMs stop for the audit and the commit",
                        now.staging == Staging::kNone
-                           ? "the source has no frames to spare for a loan"
+                           ? "the source lacks the frames for a loan, or its VMs cannot be lent"
                        : now.clients_outrun_link ? "clients ask for more than a loan can carry"
                                                  : "loans do not work on this link");
   }

@@ -56,7 +56,6 @@ so each file also names a test that is.
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |
 | [checks.md](checks.md) | What the independent checks ran, and what they found |
 | [checks-of-tools-and-answers.md](checks-of-tools-and-answers.md) | The checks of the tools and the connectors, and of their mends |
-| [unlanded-work.md](unlanded-work.md) | Work that is in the history and not in the tree |
 | [refused-work.md](refused-work.md) | The features and the speed work that were taken out again. Their entries below stay. |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes since 411e67d cost in speed |
 | [suite.md](suite.md) | How the suite's stages share the processors |

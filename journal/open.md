@@ -101,6 +101,7 @@ Independent checks saw these once, or read them in the code, and had no time for
 - If a VM is deleted between two rounds of offers, `drain --split` exits with 2 and does not plan again.
 - `template prune` exits with 1 after it has pruned the other hosts, if one host is silent.
 - `CaravanCordonForgotten` counts its three days anew after each outage of the registry.
+- Replies that are owed at the commit may still keep clients waiting, if a burst of reads comes after the leave, the path is over 20 ms, or `--bandwidth` is near the link's rate.
 - `migrate --bandwidth unlimited` is refused, although the guide gives that as the default.
 
 These are leads from reading 0.1.0. Nobody has reproduced them, or checked them against the registry.
@@ -225,6 +226,7 @@ These were measured before the fixes that followed 411e67d.
 ## Gaps in the tests
 
 - CI's sweep fails four kinds of system call. The wide one, `CARAVAN_SWEEP`, had 27 failures in 550 cases and has not been run since their mends. It leaves out `fcntl`, and reads and writes of a running service.
+- When the recorded check strikes a VM's process, it no longer prefers a lent one, which it used to know by `MOVED`.
 - The sweep of lost replies covers orders to the registry, and not those to agents.
 - The simulator's judge of standstills stops watching a whole migration once a restore has left some of it in quarantine. It should excuse only those VMs.
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,

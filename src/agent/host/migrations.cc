@@ -46,11 +46,13 @@ Status check_id_is_new(Host& host, const std::string& id) {
   return found.ok() ? id_taken(id) : absl::IsNotFound(found) ? ok() : found;
 }
 
-bool is_committing_here(const Vm& vm) {
+bool is_committing_here(const Vm& vm) REQUIRES(host_lock) {
   return vm.is<copy_state::InDoubt>() && vm.observer != nullptr && !is_quarantined(vm);
 }
 
-bool awaits_takeover(const Vm& vm) { return is_committing_here(vm) && vm.metadata().committed; }
+bool awaits_takeover(const Vm& vm) REQUIRES(host_lock) {
+  return is_committing_here(vm) && vm.metadata().committed;
+}
 
 }  // namespace
 

@@ -70,6 +70,23 @@ TEST_P(Homecoming, AWriteThatTheSourceHasIsAnswered) {
   while (count(Kind::kReturned) < 2) ASSERT_TRUE(writer.write(1, kWithinLease));
 }
 
+// Its process stands still from before the replies come until it is at home.
+TEST_P(Homecoming, RequestsThatWereAnsweredOnLoanAreNotExecutedAgain) {
+  held = every(Kind::kCheckpoints);
+  world.scheduler.spawn([this] {
+    Copy& home = copy(vms[0], source);
+    world.scheduler.sleep(20ms);
+    ++home.process().freezes;
+    held = nothing;
+    world.scheduler.sleep(20ms);
+    end();
+    world.await([&] { return home.may_execute(); }, 2s);
+    world.scheduler.thaw(home.process());
+  });
+  EXPECT_TRUE(writer.pipeline(1, "rwrw", 3s));
+  EXPECT_EQ(writer.redirects(), 0);
+}
+
 TEST_P(Homecoming, AClientThatWasIdleIsServedAtHome) {
   end();
   world.scheduler.sleep(1s);

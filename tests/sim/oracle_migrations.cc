@@ -205,7 +205,7 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
       if (!member.round.empty() && fate_in(world_.etcd, move, member) == Fate::kAborted)
         member.fate = Fate::kAborted;
     }
-    return;
+    return world_.custody.read_words(move, caller);
   }
   // A new agent goes by etcd, though the leave may never have reached the wire.
   if (move.started_by->process().dead) {

@@ -29,6 +29,7 @@ Somebody who had written none of them read these.
 | Any slot in `MOVED`, and the test of a source that loses power | Looser with cause, by the design. |
 | `test_a_commit_outlives_the_member_in_use`, and the destination that is killed as its commit wins | Looser with cause, since the source now takes its VMs back sooner. |
 | `Stopped.AGuestGoesHomeAloneAndIsLentAgainOnlyOnceItsProcessRuns` | It has the same limit, but freezes its guest between two steps. |
+| The simulator's judge after a restore | It now reads and checks the hosts' words in etcd, as it does otherwise. Seed 8176 had failed on a true word that it did not see. |
 | The recorded check's choice of a VM to strike | Looser, and still open. |
 | The drill `lease` | Looser. It no longer shows that nothing is executed past a lease, which `test_a_lent_guest_serves_nothing_after_its_lease` does. |
 

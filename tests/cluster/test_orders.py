@@ -49,11 +49,18 @@ def test_an_order_that_is_sent_again_leaves_a_later_one_alone(cluster, gate):
     assert not labels(cluster) and "caravan:" not in command.log()
 
 
-def test_a_labelling_that_fails_halfway_names_and_records_what_it_has_done(cluster, gate):
+def test_a_labelling_that_fails_halfway_names_what_it_has_done(cluster, gate):
+    create(cluster, "y", "a")
+    gate.close_at(b"/caravan/labels/y")
+    words = ("vm", "label", "x", "y", "role=db", "--etcd", gate.url)
+    assert "the labels of x are changed" in cluster.cli.error(*words, expect=FAILED)
+
+
+def test_one_that_passes_over_a_deleted_vm_says_so_and_records_the_rest(cluster, gate):
     create(cluster, "y", "a")
     with labelling_without_a_reply(cluster, gate, "x", "y") as command:
         cluster.cli("vm", "delete", "y")
-    assert "the labels of x are changed" in command.log()
+    assert "VM y has just been deleted" in command.log()
     assert "VMs x: role=db" in [event["what"] for event in cluster.cli("events")]
 
 

@@ -40,6 +40,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### A command hangs or fails, or an agent ends
 
 1. **An old copy of the authority's folder can issue a key that is revoked already,** if it revokes and issues in an outage after another copy has revoked that name. A revocation closes a block of generations, so as to trust no clock: `closed-block-shuts-out-a-later-key`. That worked at 469a55b7, where a revocation could miss a key.
+1. **An upload over a narrow, lossy link can time out although it makes progress.** `test_a_slow_upload_is_not_taken_for_a_dead_agent` failed once at a load of 180, when TCP gave up after its 15 s. We did not trace it.
 1. **gRPC aborts an agent or a member as it starts, if the kernel refuses its first epoll or eventfd.** The unit starts another. `FATAL_AT_THE_START` in `test_refusal_sweep.py` lists those calls.
 1. **One injected `ENOBUFS` from `sendmsg` kept a starting member from serving for 60 s.** It was seen once and not traced. It has no test, since the sweep injects `ENOMEM` there.
 1. **An agent of 0.1.0 can abort inside gRPC when the upgrade stops the bare etcds.** An independent check saw that in 7 of 27 runs, each after a `certs renew`. Its VMs should run on, as after any crash. The cause was not traced, and it has no test. Today's programs outlived 24 such stops.
@@ -102,6 +103,7 @@ Independent checks saw these once, or read them in the code, and had no time for
 - `template prune` exits with 1 after it has pruned the other hosts, if one host is silent.
 - `CaravanCordonForgotten` counts its three days anew after each outage of the registry.
 - Replies that are owed at the commit may still keep clients waiting, if a burst of reads comes after the leave, the path is over 20 ms, or `--bandwidth` is near the link's rate.
+- A stall of the machine at the start of a loan can probably pass for clients that outrun the link, and the drain then goes on without loans. The logs of one failed fault test, at a load of 180, suggest it: 26 of 40 VMs came home and were not lent again. It was probably `test_guests_wait_at_home_until_etcd_is_back_and_then_commit`.
 - `migrate --bandwidth unlimited` is refused, although the guide gives that as the default.
 
 These are leads from reading 0.1.0. Nobody has reproduced them, or checked them against the registry.
@@ -226,6 +228,7 @@ These were measured before the fixes that followed 411e67d.
 ## Gaps in the tests
 
 - CI's sweep fails four kinds of system call. The wide one, `CARAVAN_SWEEP`, had 27 failures in 550 cases and has not been run since their mends. It leaves out `fcntl`, and reads and writes of a running service.
+- The tests of real processes that came with the new loan and the engine's last fixes have not each been run 20 times.
 - When the recorded check strikes a VM's process, it no longer prefers a lent one, which it used to know by `MOVED`.
 - The sweep of lost replies covers orders to the registry, and not those to agents.
 - The simulator's judge of standstills stops watching a whole migration once a restore has left some of it in quarantine. It should excuse only those VMs.

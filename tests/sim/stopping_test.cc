@@ -48,6 +48,8 @@ class StoppingAtTheCommit : public Stopping {
     start(group, Options::POSTCOPY);
     AWAIT(count(Kind::kLeave) == 1 && copy(group[0], destination).is(Standing::kInDoubt));
   }
+  // The agent that was stopping has gone, and the next may not have its host yet.
+  void TearDown() override { Stage::TearDown(); }  // NOLINT(bugprone-parent-virtual-call)
   // The agent exits as soon as it may.
   void expect_stop_to_leave_it_moved() {
     begin_to_stop(destination);

@@ -9,7 +9,7 @@ Independent checks of [the forwarded requests](clients-stay-on-the-source.md) fo
 **Cause.** Requests were charged to `--bandwidth`, so every loan was recalled. After 15 s the source counted a wait only from the guest's last reply, which put no bound on it.
 
 **Fix.** Clients' bytes count neither against `--bandwidth` nor in a migration's figures (`Message::client_bytes`), as when they went straight to the destination. The limit on a wait always holds.
-If a loan ends while the waiting requests need over 300 ms of the link, the drain goes on as a pre-copy without loans. The half share of the link and the limit of four requests are gone.
+If two loans of one VM end while the waiting requests need over 300 ms of the link, the drain goes on as a pre-copy without loans. The half share of the link and the limit of four requests are gone.
 The case then took 3.7 s, with a longest wait of 0.18 s. With values that hardly compress it took 9.6 s, and clients waited for up to 1.4 s. These are single runs on a busy machine.
 
 We did not give loans up at the first recall, since any pause of the destination would then have cost a post-copy its mode.
@@ -17,6 +17,16 @@ We did not give loans up at the first recall, since any pause of the destination
 **Tests.** `SwampedLoan.*` replace a test that allowed any wait and 30 s. The simulator takes a drain's limit for the link's own, so only `test_busy_clients_do_not_count_against_the_bandwidth` shows the first part.
 
 **Cost.** The link carries clients' bytes on top of `--bandwidth`. A group whose clients fill the link stops for its last pages and its audit. If P10 does not allow so long a stop, the drain may have to give up.
+
+## One pause passed for clients that outrun the link
+
+**How it showed.** On a busy machine `test_a_destination_that_fails_while_etcd_is_away_leaves_no_doubt[cut]` failed in two runs of the suite. Most of its 40 VMs came home early and were not lent again.
+
+**Cause.** One swamped loan was enough to give loans up, and a pause of either host also leaves many requests waiting. With the destination frozen for half a second, one run of five gave its loans up, and none of five did after the fix.
+
+**Fix.** It takes two such ends for one VM, except for a loan that ends after 20 ms, as below. When that one was tried again too, readers waited for 1.2 and 1.9 s. The test is `SwampedLoan.IsFollowedByAnotherIfThatWasOneBurst`. The figures above are from before this.
+
+**Cost.** Clients that do outrun the link wait through one more recall.
 
 ## Readers lost their connections at the commit
 

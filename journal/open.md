@@ -103,7 +103,7 @@ Independent checks saw these once, or read them in the code, and had no time for
 - `template prune` exits with 1 after it has pruned the other hosts, if one host is silent.
 - `CaravanCordonForgotten` counts its three days anew after each outage of the registry.
 - Replies that are owed at the commit may still keep clients waiting, if a burst of reads comes after the leave, the path is over 20 ms, or `--bandwidth` is near the link's rate.
-- A stall of the machine at the start of a loan can probably pass for clients that outrun the link, and the drain then goes on without loans. The logs of one failed fault test, at a load of 180, suggest it: 26 of 40 VMs came home and were not lent again. It was probably `test_guests_wait_at_home_until_etcd_is_back_and_then_commit`.
+- Without `--bandwidth`, a pause of either host at the start of a loan may pass for clients that outrun the link, and the drain then goes on without loans.
 - `migrate --bandwidth unlimited` is refused, although the guide gives that as the default.
 
 These are leads from reading 0.1.0. Nobody has reproduced them, or checked them against the registry.

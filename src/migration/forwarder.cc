@@ -26,7 +26,7 @@ constexpr double kLeastSwampingBytes = 32 * kKiB;
 // The clients of a paused VM wait however it fares, which is no reason to end its loan.
 void Forwarder::lend(GuestIndex guest, wire::Handover::Guest& handover) {
   Guest& state = guests_[guest];
-  state = {.in_line = state.in_line};
+  state = {.was_swamped = state.was_swamped, .in_line = state.in_line};
   if (!handover.on_loan() || group_[guest]->paused()) return;
   state.loan = handover.loan();
   state.lent_at = source_.now();
@@ -66,8 +66,10 @@ void Forwarder::tick(double link_bytes_per_s, bool capped) {
     const Instant since = waiting_since(guest).value_or(kNever);
     const bool doomed = hopeless && since < source_.now() - 2 * kTickInterval;
     const bool swamped = doomed || (backed_up && since < source_.now() - kSwampedAfter);
+    // One such end may be due to a pause of either host, but a hopeless loan is not tried again.
+    guests_[guest].was_swamped |= doomed;
     if (std::exchange(guests_[guest].swamped, swamped) && !is_away(guest))
-      clients_outrun_link_ = true;
+      clients_outrun_link_ |= std::exchange(guests_[guest].was_swamped, true);
     if (doomed || since < limit) source_.tell(Overdue{guest});
   }
   if (!line_.empty()) source_.wake(Duty::kSendControl);

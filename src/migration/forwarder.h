@@ -33,7 +33,7 @@ class Forwarder {
   std::optional<Instant> waiting_since(GuestIndex guest) const;
   // A guest comes home only when the last lease is over, so none may outlast its clients' patience.
   Duration longest_grant() const;
-  // A loan has ended while requests were waiting for more than the link carries. Another would too.
+  // Loans have ended while requests waited for more than the link carries. Another would too.
   bool clients_outrun_link() const { return clients_outrun_link_; }
 
  private:
@@ -43,6 +43,7 @@ class Forwarder {
     uint64_t sent = 0;          // Of its requests.
     uint64_t replies_told = 0;  // The destination knows that its clients have had these.
     bool swamped = false;       // At the last tick.
+    bool was_swamped = false;   // As an earlier loan ended.
     bool in_line = false;
   };
 

@@ -84,6 +84,30 @@ TEST_F(SwampedLoan, NeitherKeepsThemWaitingNorHoldsTheDrainUp) {
   drain(Options::POSTCOPY);
 }
 
+// A pause of either host also leaves many requests waiting, but only once.
+TEST_F(SwampedLoan, IsFollowedByAnotherIfThatWasOneBurst) {
+  bandwidth_bits_per_s = 2'000'000;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kReady) == 1);
+  source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+  AWAIT(count(Kind::kDigests) == 1);
+  held = every(Kind::kCheckpoints);
+  Copy& home = copy(vms[0], source);
+  std::vector<std::shared_ptr<Socket>> sockets(32);
+  for (auto& socket : sockets) {
+    socket = home.connect();
+    for (int i = 0; i < 16; ++i) socket->to_guest += "GET 20\n";
+  }
+  home.ring();
+  world.scheduler.sleep(700ms);
+  held = nothing;
+  AWAIT(count(Kind::kReturned) > 0);
+  world.scheduler.sleep(200ms);
+  EXPECT_THAT(report().strategy(), testing::HasSubstr("run on loan"));
+  source.holds_thread = [](auto, Gap) { return false; };
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
 // The audit of a pre-copy is over before any request has waited for long.
 TEST_F(SwampedLoan, GetsNoLeave) {
   bandwidth_bits_per_s = 0;

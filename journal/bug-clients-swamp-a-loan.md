@@ -25,7 +25,7 @@ We did not give loans up at the first recall, since any pause of the destination
 **Cause.** One swamped loan was enough to give loans up, and a pause of either host also leaves many requests waiting. With the destination frozen for half a second, one run of five gave its loans up, and none of five did after the fix.
 
 **Fix.** It takes two such ends for one VM, except for a loan that ends after 20 ms, as below. When that one was tried again too, readers waited for 1.2 and 1.9 s.
-The fault test then failed once more. Its link had been measured at 1 Mbit/s just after the start, far under its `--bandwidth`, so that rule applied. It now applies only to a drain without `--bandwidth`. The test is `SwampedLoan.IsFollowedByAnotherIfThatWasOneBurst`. The figures above are from before this.
+The fault test still failed. Its link had been measured at 1 Mbit/s just after the start, far under its `--bandwidth`, so that rule applied. The requests must now need 600 ms of `--bandwidth` too. To drop the rule for every capped drain made clients wait for 1.4 s in the simulator. The test is `SwampedLoan.IsFollowedByAnotherIfThatWasOneBurst`. The figures above are from before this.
 
 **Cost.** Clients that do outrun the link wait through one more recall.
 
@@ -33,7 +33,7 @@ The fault test then failed once more. Its link had been measured at 1 Mbit/s jus
 
 **How it showed.** 12 VMs had 64 readers each, on a link of 10 Mbit/s. Leave came 200 ms after the handover, before any limit on a wait, and the last replies then took so long that all 768 connections were closed.
 
-**Fix.** On a short path, and without `--bandwidth`, a loan ends after 20 ms if its waiting requests need over 600 ms of the link itself, so it gets no leave (`SwampedLoan.GetsNoLeave`). A burst that arrives between the leave and the takeover is still not bounded.
+**Fix.** On a short path a loan ends after 20 ms if its waiting requests need over 600 ms of the link itself, so it gets no leave (`SwampedLoan.GetsNoLeave`). A burst that arrives between the leave and the takeover is still not bounded.
 
 ## `stall_ms` counted a wait after the takeover
 

@@ -102,7 +102,7 @@ Independent checks saw these once, or read them in the code, and had no time for
 - If a VM is deleted between two rounds of offers, `drain --split` exits with 2 and does not plan again.
 - `template prune` exits with 1 after it has pruned the other hosts, if one host is silent.
 - `CaravanCordonForgotten` counts its three days anew after each outage of the registry.
-- Replies that are owed at the commit may still keep clients waiting, if a burst of reads comes after the leave, the path is over 20 ms, or the drain has a `--bandwidth` and the link is narrow.
+- Replies that are owed at the commit may still keep clients waiting, if a burst of reads comes after the leave, the path is over 20 ms, or `--bandwidth` is near the link's rate.
 - Without `--bandwidth`, a pause of either host at the start of a loan may pass for clients that outrun the link, and the drain then goes on without loans.
 - `migrate --bandwidth unlimited` is refused, although the guide gives that as the default.
 

@@ -51,8 +51,11 @@ class Exporter {
   // The guests that should pause for their handover now.
   policy::Guests due(bool may_hand_over);
   double link_bytes_per_s() const { return situation_.link.pages_per_s * kPageBytes; }
-  // The operator's limit may then be what sets this rate. The first measurements cannot tell.
-  bool capped() const { return bandwidth_bits_per_s() > 0; }
+  // Whether it is the operator's limit, rather than the link, that sets this rate.
+  bool capped() const {
+    return bandwidth_bits_per_s() > 0 &&
+           2 * 8 * link_bytes_per_s() > static_cast<double>(bandwidth_bits_per_s());
+  }
   void note_clients_outrun_link() { situation_.clients_outrun_link = true; }
   bool lends() const { return planner_.lends(situation_); }
   // Call it whenever the guest's loan has come to a new state.

@@ -48,7 +48,7 @@ void Forwarder::on_new_link() {
 }
 
 // Nearby, one guest's wait must end before it has used up the others' leases.
-void Forwarder::tick(double link_bytes_per_s, bool capped) {
+void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s) {
   const Instant limit = source_.now() - (source_.may_be_nearby() ? kLongestWaitNearby - kLapseGrace
                                                                  : 2 * kLongestLease);
   size_t waiting_bytes = 0;
@@ -59,9 +59,11 @@ void Forwarder::tick(double link_bytes_per_s, bool capped) {
       std::max(link_bytes_per_s * to_seconds(kSwampedAfter), kLeastSwampingBytes);
   const bool backed_up = static_cast<double>(waiting_bytes) > swamping_bytes;
   // These cannot be answered in time. To wait and see would risk a leave, after which nothing could
-  // bring them home.
+  // bring them home. The first measurements can be far too low, so the operator's limit counts too.
+  const double hopeless_bytes =
+      2 * std::max(swamping_bytes, limit_bytes_per_s * to_seconds(kSwampedAfter));
   const bool hopeless =
-      !capped && source_.may_be_nearby() && static_cast<double>(waiting_bytes) > 2 * swamping_bytes;
+      !capped && source_.may_be_nearby() && static_cast<double>(waiting_bytes) > hopeless_bytes;
   for (const GuestIndex guest : group_.indexes()) {
     const Instant since = waiting_since(guest).value_or(kNever);
     const bool doomed = hopeless && since < source_.now() - 2 * kTickInterval;

@@ -193,7 +193,8 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
   if (stalled()) tell(Stalled{});
   note_waits();
-  forwarder_.tick(exporter_.link_bytes_per_s(), exporter_.capped());
+  forwarder_.tick(exporter_.link_bytes_per_s(), exporter_.capped(),
+                  static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8);
   if (forwarder_.clients_outrun_link()) exporter_.note_clients_outrun_link();
   for (const GuestIndex guest : guests_held(protocol_, look()))
     heartbeat.add_guests_held(raw(guest));

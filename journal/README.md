@@ -8,7 +8,10 @@ Figures here are from single runs, taken while deciding, unless they say otherwi
 side-by-side runs are in [bench/README.md](../bench/README.md).
 
 In a bug's file, a *case* such as `fleet:new_vm_is_called_lost` is a script with which an independent check showed that bug on real processes. Those scripts are not part of the project,
-so each file also names a test that is.
+so each file also names a test that is. A number such as K12 is a bug's place in a list of those that were known in 0.1.0.
+[open.md](open.md) has the bugs that are still open.
+
+## Entries
 
 | entry | subject |
 | --- | --- |
@@ -56,21 +59,16 @@ so each file also names a test that is.
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |
 | [checks.md](checks.md) | What the independent checks ran, and what they found |
 | [checks-of-tools-and-answers.md](checks-of-tools-and-answers.md) | The checks of the tools and the connectors, and of their mends |
-| [refused-work.md](refused-work.md) | The features and the speed work that were taken out again. Their entries below stay. |
+| [refused-work.md](refused-work.md) | The features and the speed work that were [taken out again](#work-that-is-no-longer-in-the-tree), and the mends that stayed |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes since 411e67d cost in speed |
 | [suite.md](suite.md) | How the suite's stages share the processors |
 | [member.md](member.md) | A member of etcd that looks after itself: forming, old disks, restores and upkeep |
 | [registry-front.md](registry-front.md) | The server before etcd: revocations, back-off and the upgrade |
 | [host-calls.md](host-calls.md) | Hosts' typed calls, late calls and permits |
 | [decisions-in-the-protocol.md](decisions-in-the-protocol.md) | The decisions that moved from the two ends into the machines |
-| [real-guests.md](real-guests.md), [qemu-again.md](qemu-again.md) | Stock QEMU behind the boundary; its clones, mappings, processor and clock |
-| [qemu-isolation.md](qemu-isolation.md), [mortal-copies.md](mortal-copies.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, copies that die with their process, and what users met |
-| [lending-real-guests.md](lending-real-guests.md), [disks.md](disks.md) | Loans and turns of QEMU guests; cloud images, overlays and stopped VMs |
 | [judging-inventories.md](judging-inventories.md), [generations.md](generations.md) | Hosts report and the registry judges; how it finds that it has lost data, and whom it awaits |
 | [presence.md](presence.md) | Heartbeats that stay in the members, events in one try, and a drain's round trips |
 | [templates-by-digest.md](templates-by-digest.md) | A template's file by its digest, and its name as a tag |
-| [deadline.md](deadline.md) | The order, waves, forecast and neighbours of a drain with a deadline |
-| [roll-without-a-spare.md](roll-without-a-spare.md), [rebalance.md](rebalance.md) | Rolling a full site, and evening a site out |
 | [hook-defaults.md](hook-defaults.md) | Why a roll never guesses whether its hook reboots |
 | [placement-and-growth.md](placement-and-growth.md) | Placement by the room that is left after growth |
 | [deadlines-of-calls.md](deadlines-of-calls.md) | One rule for the deadline of every call to an agent |
@@ -78,19 +76,7 @@ so each file also names a test that is.
 | [one-pool-of-workers.md](one-pool-of-workers.md) | One pool of workers for a host's migrations |
 | [dump-from-a-fork.md](dump-from-a-fork.md) | Dumping a VM that runs on |
 | [networks.md](networks.md) | Ports, addresses, IPv6, and reasons that name their cause |
-| [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |
-| [crowd.md](crowd.md) | What each guest of a crowd costs |
-| [streams.md](streams.md) | Streams without the host's lock |
-| [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
-| [differences.md](differences.md) | Small writes go back as lines |
-| [prepared-copy.md](prepared-copy.md) | A copy that is kept in step for a later drain |
-| [saves.md](saves.md) | Saving a host to its disk, and resuming it once |
-| [moving-disks.md](moving-disks.md) | A disk as more pages, its log on loan, and the commit under power cuts |
-| [catalogue.md](catalogue.md), [ten-thousand-hosts.md](ten-thousand-hosts.md) | Listings from a member's memory; hollow hosts, and what they found |
-| [local.md](local.md) | A drain without the centre |
-| [joining.md](joining.md) | Tokens, renewal by the members, and the drainer |
-| [timeline.md](timeline.md) | A migration's timeline, and the page at 10,000 hosts |
-| [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
+| [ten-thousand-hosts.md](ten-thousand-hosts.md) | Hollow hosts, and what they found |
 | [reading-the-manuals.md](reading-the-manuals.md) | The code against the documents of what it relies on |
 | [races-in-fault-tests.md](races-in-fault-tests.md), [races-in-command-tests.md](races-in-command-tests.md) | The races of the tests on real processes |
 | [orders.md](orders.md) | How an operator's order acts at most once, and never after a later one |
@@ -103,3 +89,28 @@ so each file also names a test that is.
 | [checks-of-rolls-and-the-loan.md](checks-of-rolls-and-the-loan.md) | What independent checks of rolls, placement and the new loan ran and found |
 | [bugs.md](bugs.md) | Each bug that was found up to 411e67d |
 | `bug-*.md` | One file for each later bug: how it showed, its cause, its fix, its test, and what the fix cost |
+
+## Work that is no longer in the tree
+
+[refused-work.md](refused-work.md) names the commit that has all of this, and the one that took each part out.
+
+| entry | subject |
+| --- | --- |
+| [real-guests.md](real-guests.md), [qemu-again.md](qemu-again.md) | Stock QEMU behind the boundary; its clones, mappings, processor and clock |
+| [qemu-isolation.md](qemu-isolation.md), [mortal-copies.md](mortal-copies.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, copies that die with their process, and what users met |
+| [lending-real-guests.md](lending-real-guests.md), [disks.md](disks.md) | Loans and turns of QEMU guests; cloud images, overlays and stopped VMs |
+| [deadline.md](deadline.md) | The order, waves, forecast and neighbours of a drain with a deadline |
+| [roll-without-a-spare.md](roll-without-a-spare.md), [rebalance.md](rebalance.md) | Rolling a full site, and evening a site out |
+| [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |
+| [crowd.md](crowd.md) | What each guest of a crowd costs |
+| [streams.md](streams.md) | Streams without the host's lock |
+| [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
+| [differences.md](differences.md) | Small writes go back as lines |
+| [prepared-copy.md](prepared-copy.md) | A copy that is kept in step for a later drain |
+| [saves.md](saves.md) | Saving a host to its disk, and resuming it once |
+| [moving-disks.md](moving-disks.md) | A disk as more pages, its log on loan, and the commit under power cuts |
+| [local.md](local.md) | A drain without the centre |
+| [joining.md](joining.md) | Tokens, renewal by the members, and the drainer |
+| [timeline.md](timeline.md) | A migration's timeline, and the page at 10,000 hosts |
+| [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
+| [catalogue.md](catalogue.md) | Listings from a member's memory |

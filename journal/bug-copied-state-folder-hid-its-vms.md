@@ -1,6 +1,6 @@
 # A copied state folder hid its VMs from a renamed host
 
-An independent check of the fixes for issue 48 found it.
+An independent check of earlier fixes found it.
 
 **How it showed.** The folder was replaced by a copy, and the host was renamed. Its drain called it empty beside two VMs.
 

@@ -1,6 +1,6 @@
 # `examples/drain.py` ignored a lifted cordon
 
-An independent check of the fixes for issue 48 found it.
+An independent check of earlier fixes found it.
 
 **How it showed.** The host was uncordoned during the drain, and the example exited with code 0.
 

@@ -1,6 +1,6 @@
 # A host in a roll's hook stood in for a last copy
 
-An independent check of the fixes for issue 48 found it.
+An independent check of earlier fixes found it.
 
 **How it showed.** A template was copied to a held host that had once had it, and deleted elsewhere without `--force`. The hook wiped it, and the roll ended as done.
 

@@ -1,6 +1,6 @@
 # A roll lost the last copy of an untagged template
 
-An independent check of the fixes for issue 48 found it.
+An independent check of earlier fixes found it.
 
 **How it showed.** Its hook reinstalled the host, and it ended as done.
 

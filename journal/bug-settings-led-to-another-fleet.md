@@ -1,6 +1,6 @@
 # An empty or unreadable setting led to another fleet
 
-An independent check of the fixes for issue 48 found it.
+An independent check of earlier fixes found it.
 
 **How it showed.** An agent with `etcd = ""` joined the default fleet. An `operator.toml` behind a dangling link or a closed folder was passed over, and a label with a BOM was accepted.
 

@@ -1,6 +1,6 @@
 # `--store-file` erased a file of a store's shape
 
-An independent check of the fixes for issue 48 found it.
+An independent check of earlier fixes found it.
 
 **How it showed.** A page of zeros and 1 MiB of data were emptied.
 

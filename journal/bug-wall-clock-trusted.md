@@ -15,6 +15,9 @@ clock that is behind does not lose its own events either.
 
 **The cost.** Events stay longer than 30 days while no other agent starts or ends a migration, and for good in a fleet of one host. Two hosts with the same wrong clock can still erase them.
 
+**Later.** An independent check showed that with two hosts whose clocks were 40 days ahead (`two-wrong-clocks-erase-the-fleets-events`, K71). Since the registry, a member runs the sweep for the host that asks, by its own clock
+(`expire_events` in `src/registry/host_calls.cc`). So no number of hosts can erase an event early, unless that member's clock is as wrong. That is from reading the code. No test has two wrong hosts beside a sound member.
+
 ## Addresses
 
 **How it showed.** A host rebooted with its clock 15 minutes behind. When that was put right, a new VM got an address that had closed seconds before (`restarts:clock_step_after_a_reboot_gives_an_address_away`).

@@ -1,6 +1,6 @@
 # A reinstalled host could not be drained for a template that it lacked
 
-An independent check of the fixes for issue 48 found it.
+An independent check of earlier fixes found it.
 
 **How it showed.** After `template prune --force`, the host's drain failed for a last copy that was only a record.
 

@@ -10,7 +10,7 @@ Its fixes to bugs that 411e67d has were carried over one by one, with their test
 
 ## After 0.1.0
 
-CI refused four submissions that followed f4877fe. Their commits did not survive, only the last tree. **Commit fdb27b37 is that tree, and the last commit with everything.** Other hashes that entries of that time name are not in this history.
+The work that followed f4877fe failed CI four times. Its commits did not survive, only the last tree. **Commit fdb27b37 is that tree, and the last commit with everything.** Other hashes that entries of that time name are not in this history.
 
 The registry and the mends stay. These commits take the rest out:
 

@@ -23,7 +23,7 @@ excerpts.
 ## What they leave open
 
 The summaries mention neither admission nor crashes, and QEMU says plainly that a failure of either
-side during post-copy loses the guest. The brief forbids that. So most of our own design is in
+side during post-copy loses the guest. The customer forbids that. So most of our own design is in
 [commit-point.md](commit-point.md), and in making half-built state impossible
 ([tables-first.md](tables-first.md)).
 

@@ -130,6 +130,30 @@ std::shared_ptr<grpc::ChannelCredentials> credentials_to_reach(const Security& s
   return tls::TlsCredentials(options);
 }
 
+// gRPC goes by the first value that an argument is given. `ping_timeout` is also how long TCP may
+// get nowhere.
+grpc::ChannelArguments arguments_for(Duration ping_interval, Duration ping_timeout,
+                                     Duration handshake) {
+  // gRPC 1.51 takes a lock between connect(2) and its look at errno. The first time that any lock
+  // is contended, Abseil looks for a file that few machines have, and the connection would fail
+  // with "No such file or directory". So that look is got over with here.
+  absl::base_internal::NominalCPUFrequency();
+
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(kMaxApiMessageBytes);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // So that a new channel does not inherit the back-off of an old one.
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, in_ms(100ms));
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, in_ms(500ms));
+  // Despite its name, this is the time allowed for connecting.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, in_ms(handshake));
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, in_ms(ping_interval));
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, in_ms(ping_timeout));
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  return arguments;
+}
+
 std::shared_ptr<grpc::Channel> dial_agent(const Security& security, const std::string& host,
                                           const std::string& address,
                                           grpc::ChannelArguments arguments) {
@@ -156,24 +180,7 @@ void configure_agent_server(grpc::ServerBuilder& builder) {
 }
 
 grpc::ChannelArguments direct_channel_arguments(Duration ping_interval, Duration handshake) {
-  // gRPC 1.51 takes a lock between connect(2) and its look at errno. The first time that any lock
-  // is contended, Abseil looks for a file that few machines have, and the connection would fail
-  // with "No such file or directory". So that look is got over with here.
-  absl::base_internal::NominalCPUFrequency();
-
-  grpc::ChannelArguments arguments;
-  arguments.SetMaxReceiveMessageSize(kMaxApiMessageBytes);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  // So that a new channel does not inherit the back-off of an old one.
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, in_ms(100ms));
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, in_ms(500ms));
-  // Despite its name, this is the time allowed for connecting.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, in_ms(handshake));
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, in_ms(ping_interval));
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, in_ms(kPingTimeout));
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  return arguments;
+  return arguments_for(ping_interval, kPingTimeout, handshake);
 }
 
 std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const std::string& host,
@@ -183,10 +190,9 @@ std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const 
 
 std::shared_ptr<grpc::Channel> channel_for_upload(const Security& security, const std::string& host,
                                                   const std::string& address) {
-  grpc::ChannelArguments arguments = direct_channel_arguments(24h);
-  // This is also how long TCP may get nowhere. No cancel ends a write that waits for its socket.
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, in_ms(15s));
-  return dial_agent(security, host, address, arguments);
+  // TCP must give up at some time, since no cancel ends a write that waits for its socket.
+  constexpr Duration kLongestStall = 15s;
+  return dial_agent(security, host, address, arguments_for(24h, kLongestStall, /*handshake=*/4s));
 }
 
 std::string calling_operator(const Security& security, const grpc::ServerContext& context) {

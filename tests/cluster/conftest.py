@@ -10,6 +10,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 # Only now are its asserts rewritten.
+from faults.network import Namespace, why_unavailable  # noqa: E402
 from harness import MODES, Cluster, Fleet, apply_herd, fetch, free_address, wait_until  # noqa: E402
 
 pytest_plugins = ["faults.tally"]
@@ -36,6 +37,16 @@ def pytest_runtest_makereport(item, call):
     item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
     if call.when == "teardown" and not item.stash[FAILED] and "tmp_path" in item.funcargs:
         shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
+
+
+@pytest.fixture
+def own_network():
+    """A namespace for the test, and for the fixtures that come after this one."""
+    if reason := why_unavailable():
+        pytest.skip(reason)
+    with contextlib.closing(Namespace()) as namespace, namespace.entered():
+        namespace.run("ip link set lo mtu 1500")
+        yield namespace
 
 
 @pytest.fixture

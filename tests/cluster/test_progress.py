@@ -1,14 +1,12 @@
 """A command ends unless its own work shows progress, and goes on for as long as that does."""
 
-import contextlib
 import os
 import shutil
 import signal
 import time
 
 import pytest
-from faults.network import Namespace, why_unavailable
-from harness import BIN, FAILED, MIB, Cli, output_of, wait_until
+from harness import BIN, DONE, FAILED, MIB, Cli, output_of, wait_until
 from harness.refusals import Delay
 from test_hung_disk import add_host_whose_disk_hangs, run_to_end
 from test_templates import draft_of, file_of
@@ -61,14 +59,10 @@ def test_a_creation_ends_as_soon_when_the_sync_of_a_large_file_hangs(cluster, tm
 
 
 @pytest.fixture
-def narrow():
+def narrow(own_network):
     """A function that gives the test's own network a rate, and a queue of some length."""
-    if reason := why_unavailable():
-        pytest.skip(reason)
-    with contextlib.closing(Namespace()) as namespace, namespace.entered():
-        namespace.run("ip link set lo mtu 1500")
-        shaper = "tc qdisc add dev lo root tbf rate {} burst 32kb latency {}"
-        yield lambda rate, queue: namespace.run(shaper.format(rate, queue))
+    shaper = "tc qdisc add dev lo root tbf rate {} burst 32kb latency {}"
+    return lambda rate, queue: own_network.run(shaper.format(rate, queue))
 
 
 def test_a_slow_upload_is_not_taken_for_a_dead_agent(narrow, cluster, tmp_path):
@@ -76,6 +70,21 @@ def test_a_slow_upload_is_not_taken_for_a_dead_agent(narrow, cluster, tmp_path):
     narrow("768kbit", "500ms")
     (tmp_path / "image").write_bytes(os.urandom(MIB))
     cluster.cli("template", "create", "t", "--host", "a", "--from", tmp_path / "image")
+
+
+def test_nor_is_one_whose_packets_are_lost_for_five_seconds(own_network, narrow, cluster, tmp_path):
+    a = cluster.add_host("a")
+    narrow("4mbit", "10ms")
+    (tmp_path / "image").write_bytes(os.urandom(2 * MIB))
+    words = ("template", "create", "t", "--host", "a", "--from", tmp_path / "image")
+    chain = "chain input { type filter hook input priority 0; meta length >= 1500 drop; }"
+    with cluster.cli.daemon(tmp_path / "upload", *words) as upload:
+        wait_until(lambda: a.show()["frames_used"] > 0, "the upload to begin")
+        own_network.run("nft -f -", ["table ip losses {", chain, "}"])
+        time.sleep(5)
+        own_network.run("nft delete table ip losses")
+        wait_until(lambda: not upload.running(), "the upload to end")
+        assert upload.exit_code() == DONE, upload.log()
 
 
 def test_an_upload_ends_when_its_agent_freezes(narrow, cluster, tmp_path):

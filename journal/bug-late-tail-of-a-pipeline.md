@@ -37,3 +37,13 @@ A proxy acknowledges in its client's place, so behind one the close is still und
 A socket that is full of replies now counts as the proof, as it does elsewhere, since its close would be a reset. The test is `Process.AndSoIsOneWhoseClientReadsOnlyWhenItHasSentAll`.
 
 The same tester saw the close after half a second hit a client that was still sending, when the way to it lost packets for that long after a freeze. That is open: `pipeline-is-cut-off-after-one-byte-of-its-reply`.
+
+## The host's own queue dropped the byte
+
+**How it showed.** An independent tester of clients found that the fix for that hang let a given-up pipeline land last again, in 10 of 10 rounds, if the VM's host could not send for 0.1 s.
+
+**The cause.** A socket counted as full of replies if it had bytes to send and none on their way. That is also so when the host's own queue drops them, or its interface is down.
+
+**The fix.** The client's window must be too small for the next segment as well (`ClientSocket::is_deaf`). That costs a system call while replies wait.
+
+**The test.** `test_nor_does_a_pipeline_while_the_vms_host_drops_what_it_sends`.

@@ -3,15 +3,19 @@
 import asyncio
 import contextlib
 import itertools
+import os
+import signal
 import socket
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 import redis.asyncio
-from harness import PAGE, GuestClient, apply_herd
+from harness import PAGE, GuestClient, apply_herd, output_of, wait_until
+from harness.daemon import thread_states
 from test_known_defects import known_defect, promise
 
 
@@ -117,6 +121,32 @@ def test_a_write_that_was_given_up_on_its_way_does_not_land_on_the_next(cluster,
     cluster.cli("migration", "set", id, "--bandwidth", "1gbit")
     assert cluster.outcome(id)["state"] == "committed"
     assert client("GETRANGE", 1, 0, 2) == b"new"
+
+
+def test_nor_does_a_pipeline_while_the_vms_host_drops_what_it_sends(own_network, vm):
+    """The byte that asks whether its client is there stays unsent, as it does for a full socket."""
+
+    def closes_heard():
+        words = ("ss", "-Htn", "state", "close-wait", "src", vm["address"])
+        return len(output_of(*words).splitlines())
+
+    with dial(vm["address"]) as impatient:
+        impatient.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
+        assert ask(impatient, b"SET 1 any") == b"+OK\r\n"
+        os.kill(vm["pid"], signal.SIGSTOP)
+        wait_until(lambda: thread_states(vm["pid"]) <= {"T"}, "the process to stop")
+        impatient.sendall((b"SET 1 old" + b"d" * 4000 + b"\n") * 30)
+    with dial(vm["address"]) as later:
+        later.sendall(b"SET 1 new\n")
+        later.shutdown(socket.SHUT_WR)
+        wait_until(lambda: closes_heard() == 2, "both closes to arrive")
+        own_network.run("tc qdisc add dev lo root pfifo limit 0")
+        os.kill(vm["pid"], signal.SIGCONT)
+        time.sleep(0.1)
+        own_network.run("tc qdisc delete dev lo root")
+        assert later.recv(100) == b"+OK\r\n"
+    wait_until(lambda: closes_heard() == 0, "the pipeline to end")
+    assert GuestClient(vm["address"])("GETRANGE", 1, 0, 2) == b"new"
 
 
 def test_no_client_gets_a_part_of_a_transaction_executed(vm):

@@ -2,8 +2,8 @@
 
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -28,6 +28,13 @@ constexpr size_t kFirstFlightBytes = 8 * kKiB;
 
 void set_option(const Fd& socket, int level, int option, int value) {
   ::setsockopt(socket.get(), level, option, &value, sizeof(value));
+}
+
+tcp_info info_of(const Fd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 }  // namespace
@@ -182,10 +189,8 @@ void ClientSocket::look_for_confirmation() {
 }
 
 Instant ClientSocket::last_arrival() const {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
   const Instant before = Clock::now();
-  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = info_of(socket_);
   const Instant after = Clock::now();
   const Duration age = info.tcpi_last_data_recv * 1ms;
   return std::min(time_of_arrival({before - age, after - age}, by_our_clock(stamp_)), after);
@@ -224,9 +229,13 @@ bool ClientSocket::is_full() const {
   return memory[SK_MEMINFO_RMEM_ALLOC] >= memory[SK_MEMINFO_RCVBUF] / 4;
 }
 
+// Bytes also stay unsent if this host's own queue drops them, so it is the window that must be
+// shut.
 bool ClientSocket::is_deaf() const {
   const size_t unsent = count(SIOCOUTQNSD);
-  return unsent > 0 && unsent == count(SIOCOUTQ);
+  if (unsent == 0 || unsent != count(SIOCOUTQ)) return false;
+  const tcp_info info = info_of(socket_);
+  return info.tcpi_snd_wnd < std::min<size_t>(unsent, info.tcpi_snd_mss);
 }
 
 void ClientSocket::break_off() {

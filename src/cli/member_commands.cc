@@ -161,27 +161,34 @@ Result<member::Saved> save_from_cluster(const Program& program, const std::files
   }
 }
 
-Result<member::Saved> save_from_folder(const MemberFlags& flags) {
-  ASSIGN_OR_RETURN(const auto salvaged, member::salvage(flags.options.data_dir, flags.file));
-  if (!salvaged.has_log)
-    warn(
-        "etcd cannot read this folder's whole log, so the snapshot lacks the writes that only its "
-        "log has");
-  return salvaged.saved;
-}
-
-Result<Report> snapshot(const Program& program, const MemberFlags& flags) {
-  const std::filesystem::path& folder = flags.options.data_dir;
-  ASSIGN_OR_RETURN(const member::Saved saved, folder.empty()
-                                                  ? save_from_cluster(program, flags.file)
-                                                  : save_from_folder(flags));
+Report report_of(const member::Saved& saved, const std::filesystem::path& file) {
   if (!saved.earlier.empty()) {
     warn(
         fmt::format("the earlier snapshot may have writes that this one lacks, so it is kept as {}",
                     saved.earlier.string()));
   }
-  return Report{Json{{"file", flags.file}, {"bytes", saved.bytes}, {"sha256", saved.sha256}},
-                fmt::format("Saved {} in {}.\n", format_bytes(saved.bytes), flags.file.string())};
+  return Report{Json{{"file", file}, {"bytes", saved.bytes}, {"sha256", saved.sha256}},
+                fmt::format("Saved {} in {}.\n", format_bytes(saved.bytes), file.string())};
+}
+
+Result<Report> save_from_folder(const MemberFlags& flags) {
+  ASSIGN_OR_RETURN(const auto salvaged, member::salvage(flags.options.data_dir, flags.file));
+  if (!salvaged.has_log)
+    warn(
+        "etcd cannot read this folder's whole log, so the snapshot lacks the writes that only its "
+        "log has");
+  Report report = report_of(salvaged.saved, flags.file);
+  if (salvaged.has_database) return report;
+  return error(Code::kDataLoss,
+               "{} has no sound database, so what was saved in {} may lack any number of writes; "
+               "restore it only if you have no better snapshot",
+               flags.options.data_dir.string(), flags.file.string());
+}
+
+Result<Report> snapshot(const Program& program, const MemberFlags& flags) {
+  if (!flags.options.data_dir.empty()) return save_from_folder(flags);
+  ASSIGN_OR_RETURN(const member::Saved saved, save_from_cluster(program, flags.file));
+  return report_of(saved, flags.file);
 }
 
 Result<Report> restore(const MemberFlags& flags) {

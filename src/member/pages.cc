@@ -113,6 +113,7 @@ class Walk {
     }
     // A compaction drops the record of a last write that was an erasure.
     if (key == "scheduledCompactRev") note_revision(value);
+    if (key == "consistent_index") history.applied = be64toh(take<uint64_t>(value));
     return !tree.has_keys || note_record(key, value);
   }
 

@@ -13,6 +13,7 @@ struct History {
   bool includes(const History& earlier) const;
 
   int64_t revision = 0;
+  uint64_t applied = 0;  // The index of the last entry of etcd's log that it has.
   uint64_t run = 0;
   std::map<std::string, int64_t> ended_runs;  // The revision of each such key.
 };

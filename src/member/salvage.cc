@@ -30,11 +30,13 @@ Result<Salvaged> save(const Folder& folder, const fs::path& file, const Source& 
   return Salvaged{saved, has_log};
 }
 
-// Empty if etcd cannot start on it.
-Result<std::optional<Salvaged>> replay(const Folder& copy, const fs::path& file) {
+// Empty if etcd cannot start on it. `applied` is the last entry that its database has.
+Result<std::optional<Salvaged>> replay(const Folder& copy, uint64_t applied, const fs::path& file) {
   ASSIGN_OR_RETURN(const Disk disk, copy.inspect());
   if (disk.holds() != Disk::LOG) return std::nullopt;
-  ASSIGN_OR_RETURN(const bool has_log, commit_whole_wal(copy.wal()));
+  ASSIGN_OR_RETURN(const bool sound, commit_whole_wal(copy.wal()));
+  // Records that were wiped from its end look like room that it has yet to use.
+  const bool has_log = sound && disk.index() >= applied;
   ASSIGN_OR_RETURN(const std::string key, copy.make_key());
   Options alone{.quota_bytes = Options::kMostQuotaBytes};
   ASSIGN_OR_RETURN(alone.peers, Peers::parse("copy=127.0.0.1:1", "copy", /*tls=*/false));
@@ -65,10 +67,15 @@ Result<Salvaged> salvage(const fs::path& data_dir, const fs::path& file) {
     return error(Code::kInternal, "cannot copy the member's data to {}: {}", copy.path().string(),
                  failure.message());
   }
-  ASSIGN_OR_RETURN(const std::optional<Salvaged> whole, replay(copy, file));
-  if (whole) return *whole;
+  const std::optional<History> database = read_pages(folder.database());
+  ASSIGN_OR_RETURN(std::optional<Salvaged> replayed,
+                   replay(copy, database.value_or(History()).applied, file));
+  if (replayed) {
+    replayed->has_database = database.has_value();
+    return *replayed;
+  }
   ASSIGN_OR_RETURN(const bool sound, is_sound(folder));
-  if (!sound || !read_pages(folder.database())) return damaged(folder);
+  if (!sound || !database) return damaged(folder);
   return save(copy, file, snapshot_of_database(folder.database()), /*has_log=*/false);
 }
 

@@ -62,10 +62,28 @@ def test_a_folder_with_a_hole_in_its_log_leaves_the_earlier_snapshot(cluster):
     (log,) = cluster.etcd.data.glob("member/wal/*.wal")
     overwrite(log, b"/victim", b"/vandal")
     earlier = snapshot.read_bytes()
-    said = cluster.cli.run("etcd", "snapshot", snapshot, "--data-dir", cluster.etcd.data).stderr
+    save = ("etcd", "snapshot", snapshot, "--data-dir", cluster.etcd.data)
+    said = cluster.cli.run(*save, expect=FAILED).stderr
     (kept,) = snapshot.parent.glob(f"{snapshot.name}.*")
-    assert "lacks the writes" in said and str(kept) in said
-    assert kept.read_bytes() == earlier
+    assert "lacks the writes" in said and "no sound database" in said and str(kept) in said
+    assert kept.read_bytes() == earlier != snapshot.read_bytes()
+
+
+def test_a_log_whose_last_records_are_wiped_does_not_pass_for_whole(cluster, tmp_path):
+    database_with(cluster.etcd, b"/victim")
+    cluster.etcd.interrupt()
+    save = ("etcd", "snapshot", tmp_path / "saved", "--data-dir", cluster.etcd.data)
+    assert "lacks" not in cluster.cli.run(*save).stderr
+    (log,) = cluster.etcd.data.glob("member/wal/*.wal")
+    records = log.read_bytes()
+    end, victim = 0, records.index(b"/victim")
+    while end < victim:  # Each record has its length before it, and is padded to eight bytes.
+        start = end
+        end += 8 + (int.from_bytes(records[end : end + 7], "little") + 7) // 8 * 8
+    os.truncate(log, start)
+    os.truncate(log, len(records))
+    assert "lacks the writes" in cluster.cli.run(*save).stderr
+    assert b"/victim" in (tmp_path / "saved").read_bytes()
 
 
 def test_a_snapshot_comes_from_a_member_that_agrees_with_the_others(make_cluster):

@@ -27,6 +27,46 @@ def test_that_record_does_not_keep_its_successor_in_quarantine(cluster, chosen):
     assert GuestClient(cluster.vms()["v"]["address"])("GET", 0).startswith(b"kept")
 
 
+def test_that_record_is_not_lost_while_its_name_is_about_to_pass_to_its_successor(cluster):
+    a, _ = cluster.add_hosts("a", "b")
+    create(cluster, "v", "a")
+    snapshot = cluster.snapshot()
+    cluster.cli("vm", "delete", "v")
+    pid = create(cluster, "v", "b", template="other")["pid"]
+    a.kill_agent()
+    cluster.restore(snapshot)
+    wait_until(lambda: cluster.awaited() == ["a"], "b to report")
+    a.start()
+    cluster.await_recovery()
+
+    def has_passed():
+        vm = cluster.cli("vm", "show", "v")
+        assert vm["state"] != "lost"
+        return vm["pid"] == pid
+
+    wait_until(has_passed, "the name to pass")
+
+
+@pytest.mark.parametrize("recorded", [True, False], ids=["recorded", "made-after-the-snapshot"])
+def test_deleting_a_host_loses_no_vm_of_which_another_has_a_stopped_copy(cluster, recorded):
+    a = cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    snapshot = None if recorded else cluster.snapshot()
+    assert GuestClient(create(cluster, "v", "a")["address"])("SET", 0, "kept")
+    snapshot = snapshot or cluster.snapshot()
+    drain_until_leave(cluster)
+    a.kill_agent()
+    b.kill_agent()
+    cluster.restore(snapshot)
+    start_agents(cluster)
+    cluster.await_recovery()
+    a.kill_agent(signal.SIGTERM)
+    losses = cluster.cli("host", "delete", "a", "--force")
+    cluster.cli("vm", "revive", "v", "--host", "b", "--force")
+    assert GuestClient(cluster.vms()["v"]["address"])("GET", 0).startswith(b"kept")
+    assert (losses["lost_vms"], losses.get("discarded_copies")) == ([], ["v"])
+
+
 def run_two_of_one_name(cluster):
     """Gives their processes by host. The record is of the one on `a`."""
     a, _ = cluster.add_hosts("a", "b")

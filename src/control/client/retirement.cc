@@ -15,6 +15,7 @@
 #include "registry/generation.h"
 #include "registry/guarded_store.h"
 #include "registry/host_removal.h"
+#include "registry/inventory.h"
 #include "registry/keys.h"
 #include "registry/roll_call.h"
 
@@ -213,7 +214,23 @@ Status close(Registry& registry, const std::string& id, const std::string& delet
   return registry.close_migration(status, /*overwrite=*/false);
 }
 
-// The host's own VMs have been deleted with it. Whether the others are lost shows once it has gone.
+// Those that have no record by now, and of which a host that is left may have a copy to revive.
+std::set<std::string> kept_elsewhere(const Client& client, const Estate& estate) {
+  std::vector<records::Vm> vms = estate.vms;
+  vms.insert(vms.end(), estate.unrecorded.begin(), estate.unrecorded.end());
+  Result<Findings> findings = read_findings(client.store(), vms);
+  std::set<std::string> names;
+  for (const records::Vm& vm : vms) {
+    const auto has_it = [&](const auto& each) {
+      return each.first != vm.host() && each.second.copy().uid() == vm.uid();
+    };
+    if (findings.ok() && std::ranges::any_of((*findings)[vm.name()], has_it))
+      names.insert(vm.name());
+  }
+  return names;
+}
+
+// Which VMs are lost shows once the host has gone.
 void tell_copies_from_losses(const Client& client, Estate& estate) {
   std::vector<std::string> others = estate.losses.vms;
   for (const records::Vm& vm : estate.vms) std::erase(others, vm.name());
@@ -223,6 +240,10 @@ void tell_copies_from_losses(const Client& client, Estate& estate) {
   if (!sightings.ok()) copies = others;
   for (const Sighting& each : sightings.value_or(std::vector<Sighting>())) {
     if (each.vm.state() != api::Vm::LOST) copies.push_back(each.vm.name());
+  }
+  for (const std::string& vm : kept_elsewhere(client, estate)) {
+    if (std::ranges::count(estate.losses.vms, vm) > 0 && std::ranges::count(copies, vm) == 0)
+      copies.push_back(vm);
   }
   for (const std::string& vm : copies) std::erase(estate.losses.vms, vm);
 }

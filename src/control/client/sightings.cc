@@ -127,6 +127,15 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
   }
 }
 
+// A finding does not say whether its copy runs.
+bool may_run(const Client& client, const std::string& host, const std::string& name) {
+  const Result<AgentClient> agent = client.agent(host);
+  const Result<AgentClient::Vms> found = agent.ok() ? agent->list_vms({name}) : agent.status();
+  return !found.ok() || std::ranges::any_of(*found, [](const api::Vm& vm) {
+    return vm.state() != api::Vm::UNKNOWN;
+  });
+}
+
 // Where VMs that their owners lack may be.
 struct Doubts {
   static Result<Doubts> read(const Client& client, const std::vector<Sighting>& sightings) {
@@ -146,7 +155,11 @@ struct Doubts {
       for (const auto& [host, finding] : doubts.findings[vm.name()]) {
         if (!finding.has_copy() || finding.copy().uid() == vm.uid()) continue;
         ASSIGN_OR_RETURN(const bool alive, client.registry().is_alive(host));
-        if (!alive) doubts.namesakes[vm.name()] = host;
+        if (!alive) {
+          doubts.namesakes[vm.name()] = host;
+        } else if (may_run(client, host, vm.name())) {
+          doubts.successors[vm.name()] = host;
+        }
       }
     }
     return doubts;
@@ -162,6 +175,9 @@ struct Doubts {
       if (host != sighting.record.host() && finding.copy().uid() == sighting.record.uid())
         doubt(fmt::format("{0} has a copy; see `caravan host show {0}`", host));
     }
+    // Whoever deleted it as lost might delete that one.
+    if (const auto host = successors.find(sighting.record.name()); host != successors.end())
+      doubt(fmt::format("its name is about to pass to another VM, on {}", host->second));
     allow_for_copies(sighting, open);
     // A restore can bring back the record of a deleted VM, whose successor gets the name as soon as
     // its host is heard again.
@@ -178,7 +194,8 @@ struct Doubts {
   std::string recovery;  // Who is awaited, if anybody is.
   std::vector<MigrationEntry> open;
   Findings findings;
-  std::map<std::string, std::string> namesakes;  // A silent host that has reported one, by name.
+  std::map<std::string, std::string> namesakes;   // A silent host that has reported one, by name.
+  std::map<std::string, std::string> successors;  // A live host that may run one.
 };
 
 // A VM that its owner denies may have moved, or been deleted, since its record was read, and an

@@ -93,7 +93,8 @@ Status Process::run() {
   RegistryServer server(
       store_, options_.security,
       {.ready = [&] { return check_ready(); },
-       .unlock_etcd = [&] { return store_->unlock(folder_.run() / Folder::kKeyName); },
+       .unlock_etcd =
+           [&](auto& vet) { return store_->unlock(folder_.run() / Folder::kKeyName, vet); },
        .open = [&] { return open_registry(); },
        .note_host = [&](const std::string& host) { notes_.note_host(host); },
        .members = options_.peers.all().size(),

@@ -121,14 +121,15 @@ Result<Store::Reply> EtcdSocket::transact(const Transaction& transaction) {
   return (transaction.ordered ? ordered_ : plain_).read(transaction);
 }
 
-Result<Store::Reply> EtcdSocket::send(const Transaction& transaction) {
+Result<Store::Reply> EtcdSocket::send_with(const std::string& token,
+                                           const Transaction& transaction) {
   etcd::TxnRequest request;
   encode(transaction, request);
   // etcd would answer one without operations from this member's copy, however stale that is.
   if (request.success().empty())
     encode(Read{KeyRange::only(keys::unused())}, *request.add_success());
   etcd::TxnResponse response;
-  const Status status = call("/etcdserverpb.KV/Txn", request, response);
+  const Status status = call("/etcdserverpb.KV/Txn", request, response, token);
   if (absl::IsNotFound(status))
     return error(Code::kUnavailable, "etcd was so slow that a new lease ended before its use");
   RETURN_IF_ERROR(status);
@@ -192,10 +193,17 @@ std::string EtcdSocket::administrators_token(const std::string& key) {
   return text + "." + absl::WebSafeBase64Escape(std::string(mac.begin(), mac.end()));
 }
 
-Status EtcdSocket::unlock(const std::filesystem::path& key_file) {
+Status EtcdSocket::unlock(const std::filesystem::path& key_file,
+                          const std::function<Status(const std::string&)>& vet) {
   ASSIGN_OR_RETURN(const std::string key, read_file(key_file, 4096));
+  const std::string token = administrators_token(key);
+  // etcd takes that token only for a read that goes through its log.
+  ASSIGN_OR_RETURN(
+      const Reply found,
+      send_with(token, {.reads = {{KeyRange::only(keys::revocations())}}, .ordered = true}));
+  RETURN_IF_ERROR(vet(found.value_of(keys::revocations())));
   etcd::Empty nothing;
-  return call("/etcdserverpb.Auth/AuthDisable", etcd::Empty(), nothing, administrators_token(key));
+  return call("/etcdserverpb.Auth/AuthDisable", etcd::Empty(), nothing, token);
 }
 
 Status EtcdSocket::call(const char* method, const Message& request, Message& response,

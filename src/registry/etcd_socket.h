@@ -35,9 +35,11 @@ class EtcdSocket final : public Store {
   Status revoke_lease(LeaseId lease) override;
   Result<std::vector<Write>> changes(Revision after, Revision until) override;
 
-  // Turns etcd's own access control off, if it is on. etcd must have been started with
-  // `token_flag(key_file)`, for a file of random letters that only this member can read.
-  Status unlock(const std::filesystem::path& key_file);
+  // Turns etcd's own access control off, if it is on and `vet` accepts etcd's list of revocations.
+  // etcd must have been started with `token_flag(key_file)`, for a file of random letters that only
+  // this member can read.
+  Status unlock(const std::filesystem::path& key_file,
+                const std::function<Status(const std::string& revocations)>& vet);
   static std::string token_flag(const std::filesystem::path& key_file);
   static std::string administrators_token(const std::string& key);
 
@@ -45,7 +47,8 @@ class EtcdSocket final : public Store {
   const std::shared_ptr<grpc::Channel>& channel() const { return channel_; }
 
  private:
-  Result<Reply> send(const Transaction& transaction);
+  Result<Reply> send(const Transaction& transaction) { return send_with("", transaction); }
+  Result<Reply> send_with(const std::string& token, const Transaction& transaction);
   // etcd's NOT_FOUND comes through too.
   Status call(const char* method, const google::protobuf::Message& request,
               google::protobuf::Message& response, const std::string& token = "");

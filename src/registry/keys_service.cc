@@ -128,12 +128,11 @@ class KeysService final : public store::Keys::Service {
     ASSIGN_OR_RETURN(const Caller caller, server_.admit_without_etcd());
     RETURN_IF_ERROR(check_operator(caller));
     RETURN_IF_ERROR(hooks_.ready());
-    // The revocations cannot be read before this, which by itself lets nobody in.
-    RETURN_IF_ERROR(hooks_.unlock_etcd());
-    ASSIGN_OR_RETURN(const Snapshot found, store_.read({KeyRange::only(keys::revocations())}));
     const Security& security = server_.security();
-    if (security) security->offer_revocations(found.value_of(keys::revocations()));
-    RETURN_IF_ERROR(server_.admit_without_etcd().status());
+    RETURN_IF_ERROR(hooks_.unlock_etcd([&](const std::string& revocations) {
+      if (security) security->offer_revocations(revocations);
+      return server_.admit_without_etcd().status();
+    }));
 
     const auto check = [&](Store& old) { return drop_unsigned_orders(old, security).status(); };
     ASSIGN_OR_RETURN(const caravan::Upgrade done, upgrade_format(store_, check));

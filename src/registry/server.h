@@ -30,8 +30,10 @@ Status check_operator(const Caller& caller);
 struct MemberHooks {
   // While this fails, calls that need etcd fail likewise. It should give UNAVAILABLE.
   std::function<Status()> ready = ok;
-  // Turns etcd's own access control off, when an operator asks for the upgrade.
-  std::function<Status()> unlock_etcd = ok;
+  // Turns etcd's own access control off, when an operator asks for the upgrade, unless `vet`
+  // refuses that operator by etcd's list of revocations.
+  using Vet = std::function<Status(const std::string& revocations)>;
+  std::function<Status(const Vet& vet)> unlock_etcd = [](const Vet&) { return ok(); };
   // Before each call that is admitted, once the data is known to be of this release.
   std::function<Status()> open = ok;
   std::function<void(const std::string& host)> note_host = [](auto&) {};  // It has registered.

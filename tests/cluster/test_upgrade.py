@@ -11,6 +11,7 @@ from harness import FAILED, Cli, Daemon, GuestClient, Members, Writers
 from harness import apply_herd, wait_until
 from harness.intruder import decoded
 from harness.package import RELEASED
+from harness.watched_members import etcd_of
 from test_forged_endings import drain_until, value_of
 from test_generations import create
 from test_second_copies import give_up_on_b
@@ -171,6 +172,7 @@ def test_a_secured_cluster_of_the_first_release_opens_whole(cluster):
             member.wait_until_it_serves()
         assert "caravan etcd upgrade" in new.error("host", "list", expect=FAILED)
         assert "revoked" in new.error("etcd", "upgrade", "--certs", stolen, expect=FAILED)
+        assert etcd_of(etcd.members["one"], "put", "/key", "access control is off") is None
         assert "caravan etcd upgrade" in new.error("host", "list", expect=FAILED)
         assert new("etcd", "upgrade")["dropped"] == [forgery]
         assert new("etcd", "upgrade") == {"needed": False, "dropped": [forgery]}

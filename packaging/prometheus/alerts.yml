@@ -146,8 +146,10 @@ groups:
           summary: *ending
 
       - alert: CaravanCordonForgotten
-        expr: caravan_cordoned == 1
-        for: 3d
+        # The metric has gaps while the registry is down, and `for` would count anew after each.
+        expr: >-
+          caravan_cordoned == 1 and min_over_time(caravan_cordoned[3d]) == 1
+          and last_over_time(caravan_cordoned[1d] offset 3d) == 1
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.instance }} has been cordoned for three days."

@@ -146,12 +146,18 @@ tests:
     input_series:
       - {series: 'caravan_cordoned{instance="a"}', values: 1x900}
       - {series: 'caravan_cordoned{instance="b"}', values: 1x400 0 1x499}
+      # An agent leaves the metric out while it cannot reach the registry.
+      - {series: 'caravan_cordoned{instance="c"}', values: 1x400 stale _x11 1x488}
+      - {series: 'caravan_cordoned{instance="d"}', values: _x400 1x500}
     alert_rule_test:
+      - {eval_time: 71h, alertname: CaravanCordonForgotten}
       - eval_time: 73h
         alertname: CaravanCordonForgotten
         exp_alerts:
           - exp_labels: {severity: info, instance: a}
             exp_annotations: {summary: a has been cordoned for three days.}
+          - exp_labels: {severity: info, instance: c}
+            exp_annotations: {summary: c has been cordoned for three days.}
 
   - name: an etcd that stays full or without a leader is pointed out, and an election is not
     interval: 1m

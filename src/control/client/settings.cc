@@ -1,5 +1,8 @@
 #include "control/client/settings.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <cstdlib>
 #include <fstream>
 
@@ -28,12 +31,26 @@ fs::path caravan_home() {
   return home.empty() ? users_folder("XDG_STATE_HOME", ".local/state") : home;
 }
 
-// A link that leads nowhere may hide another cluster's settings. A folder that is closed to us is
-// another user's, as when HOME has outlasted a change of user.
+bool is_own(const fs::path& path) {
+  struct stat found {};
+  return ::lstat(path.c_str(), &found) == 0 && found.st_uid == ::geteuid();
+}
+
+// Whether the folder that keeps us from `path` is ours, or is in one of ours, as `sudo` may leave
+// it.
+bool is_closed_at_home(fs::path path) {
+  std::error_code closed;
+  while (path.has_relative_path() && !fs::exists(fs::symlink_status(path, closed)))
+    path = path.parent_path();
+  return is_own(path) || is_own(path.parent_path());
+}
+
+// A link that leads nowhere may hide another cluster's settings, and so may a closed folder, unless
+// it is another user's, as when HOME has outlasted a change of user.
 bool may_be_there(const fs::path& path) {
   std::error_code unknown;
   const fs::file_type type = fs::symlink_status(path, unknown).type();
-  if (unknown == std::errc::permission_denied) return false;
+  if (unknown == std::errc::permission_denied) return is_closed_at_home(path);
   return type != fs::file_type::not_found ||
          (fs::is_symlink(path.parent_path(), unknown) && !fs::exists(path.parent_path(), unknown));
 }

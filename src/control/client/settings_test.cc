@@ -1,5 +1,7 @@
 #include "control/client/settings.h"
 
+#include <unistd.h>
+
 #include <fstream>
 
 #include "base/testing.h"
@@ -54,6 +56,30 @@ TEST(Settings, AnOperatorsFileThatCannotBeReadIsNotPassedOver) {
   std::filesystem::create_symlink("loop", folder.path() / "loop");  // Not even root can look there.
   for (const char* const file : {"dangling", "dangling/operator.toml", "loop/a/operator.toml"})
     EXPECT_FALSE(complete_settings({}, folder.path(), folder.path() / file).ok()) << file;
+}
+
+TEST(Settings, AClosedFolderIsPassedOverOnlyIfItIsAnotherUsers) {
+  if (::geteuid() != 0) GTEST_SKIP() << "it needs two users";
+  constexpr uid_t kNobody = 65534;
+  using std::filesystem::perms;
+  const ScratchFolder home;
+  const auto closed = home.path() / ".config";
+  must(save_settings({"https://local", "/local/certs"}, home.path()));
+  std::filesystem::create_directories(closed / "caravan");
+  permissions(home.path(), perms::all);
+  permissions(home.path() / "operator.toml", perms::all);
+  permissions(closed, perms::owner_read);
+  const auto look = [&](uid_t owner_of_home, uid_t owner_of_closed) {
+    EXPECT_EQ(::chown(home.path().c_str(), owner_of_home, 0), 0);
+    EXPECT_EQ(::chown(closed.c_str(), owner_of_closed, 0), 0);
+    EXPECT_EQ(::seteuid(kNobody), 0);
+    Status found = complete_settings({}, home.path(), closed / "caravan/operator.toml").status();
+    EXPECT_EQ(::seteuid(0), 0);
+    return found;
+  };
+  EXPECT_EQ(look(0, 0), ok());
+  EXPECT_THAT(look(kNobody, 0), FailsWith(Code::kInvalidArgument, "caravan/operator.toml"));
+  EXPECT_THAT(look(0, kNobody), FailsWith(Code::kInvalidArgument, "caravan/operator.toml"));
 }
 
 TEST(Settings, NeverFallBackToPlainText) {

@@ -10,6 +10,7 @@
 
 **What it cost.** After a change of key, each stamp is 16 bytes longer.
 
-**What is left.** Images from before two such changes still pass for current.
+**What is left.** Images from before two such changes still pass for current: `KnownDefect.ImagesFromBeforeTwoChangesOfTheMembersKeyDoNotPassForCurrent`.
+More seals would only move that limit, and would let a stolen key begin recoveries for longer.
 
 **The test.** `Stamps.ProveALossToMembersThatHaveGoneBackToAnEarlierKey`.

@@ -13,7 +13,10 @@ clock that is behind does not lose its own events either.
 
 **Tests.** `Events.NoneExpiresByTheSweepersClockAlone`, `Events.ASweeperWhoseClockIsAheadGoesByAnotherHosts` and `Events.OtherHostsWrongClocksNeitherHastenNorStopTheSweep`.
 
-**The cost.** Events stay longer than 30 days while no other agent starts or ends a migration, and for good in a fleet of one host. Two hosts with the same wrong clock can still erase them.
+**The cost.** Events stay longer than 30 days while no other agent starts or ends a migration, and for good in a fleet of one host.
+
+Two hosts with the same wrong clock could still erase them in 0.1.0. The sweep now runs on a member and takes no date later than that member's, so a member's clock would have to be wrong too.
+`Events.HostsWhoseClocksAreAheadAlikeEraseNothing` guards that.
 
 **Later.** An independent check showed that with two hosts whose clocks were 40 days ahead (`two-wrong-clocks-erase-the-fleets-events`, K71). Since the registry, a member runs the sweep for the host that asks, by its own clock
 (`expire_events` in `src/registry/host_calls.cc`). So no number of hosts can erase an event early, unless that member's clock is as wrong. That is from reading the code. No test has two wrong hosts beside a sound member.

@@ -24,8 +24,8 @@ inline constexpr Duration kEventsKeptFor = 30 * 24h;
 // Safe to repeat: an event that is there twice is read once.
 Status record_events(Store& store, std::span<const api::Event> events);
 // Erases the oldest events, up to the first that is not older than `age`. No clock is trusted
-// alone: it must be that old by this host's, and by the last event that another host's agent has
-// recorded.
+// alone: it must be that old by this member's, and by the last event that an agent other than
+// that of `host` has recorded.
 Status expire_events(Store& store, const std::string& host, Duration age);
 
 // What is empty or 0 matches all.

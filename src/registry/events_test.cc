@@ -146,6 +146,13 @@ TEST_F(Events, ASweeperWhoseClockIsAheadGoesByAnotherHosts) {
   EXPECT_THAT(latest(), ElementsAre("recent", "b", "a"));
 }
 
+TEST_F(Events, HostsWhoseClocksAreAheadAlikeEraseNothing) {
+  add("recent");
+  for (const char* host : {"a", "b"}) add_by_agent(host, -40 * 24h);
+  for (const char* host : {"a", "b"}) must(expire_events(store_, host, kEventsKeptFor));
+  EXPECT_THAT(latest(), testing::UnorderedElementsAre("recent", "a", "b"));
+}
+
 TEST_F(Events, OtherHostsWrongClocksNeitherHastenNorStopTheSweep) {
   for (size_t i = 0; i < 3 * kMostEventsAtOnce; ++i) add("far ahead", "b", -1000h);
   add("old", "a", 2h);

@@ -287,6 +287,21 @@ TEST_F(KnownDefect, MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(awaits), "awaits");
 }
 
+TEST_F(KnownDefect, ImagesFromBeforeTwoChangesOfTheMembersKeyDoNotPassForCurrent) {
+  const Snapshot saved = save();
+  const std::string earliest = secret_;
+  for (const char* const later : {"second", "third"}) {
+    secret_ = later;
+    restart_member();
+    sync_all();
+  }
+  secret_ = earliest;
+  roll_back(saved);
+  call(a_);
+  const bool noticed = recovery().generation.cause() == Generation::ROLLED_BACK;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
+}
+
 TEST_F(KnownDefect, AHostThatLiesAsItRejoinsHasNoMadeUpHostAwaited) {
   records::Memo memo = a_.membership().memo();
   memo.add_neighbours("made-up");

@@ -285,7 +285,7 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
     ASSIGN_OR_RETURN(const Client afresh, connect_to_cluster_of(directory, *settings));
     RETURN_IF_ERROR(publish_renewals(afresh, of_hosts).status());
     record(afresh, {"renew-certificates", describe(holders), "", hosts_among(holders)});
-    return deliver_renewals(afresh, of_hosts);
+    return deliver_renewals(afresh, directory, of_hosts);
   };
   add_delivery(report, deliver(), "copy each host's two files to its folder of certificates");
   return report;

@@ -49,16 +49,29 @@ Result<std::optional<Issued>> latest_in(const fs::path& ledger, X509& authority,
   return latest;
 }
 
-Result<bool> is_renewal(const fs::path& directory, const Issued& issued) {
+struct Relative : Issued {
+  bool has_same_key = false;
+};
+
+// All in its holder's ledger, itself too.
+Result<std::vector<Relative>> relatives_of(const fs::path& directory, const Issued& issued) {
   const OpenSsl<X509> certificate = parse_certificate(issued.pem);
   ASSIGN_OR_RETURN(const auto entries, list_if_there(ledger_of(directory, issued.holder)));
+  std::vector<Relative> relatives;
   for (const fs::path& entry : entries) {
     const Result<OpenSsl<X509>> other = read_certificate(entry);
     if (errno_of(other.status()) != 0) return other.status();
-    if (other.ok() && entry.filename() != issued.serial && have_one_key(**other, *certificate))
-      return true;
+    const Result<Issued> read = other.ok() ? Issued::of(**other, entry) : other.status();
+    if (read.ok()) relatives.push_back({*read, have_one_key(**other, *certificate)});
   }
-  return false;
+  return relatives;
+}
+
+Result<bool> is_renewal(const fs::path& directory, const Issued& issued) {
+  ASSIGN_OR_RETURN(const std::vector<Relative> relatives, relatives_of(directory, issued));
+  return std::ranges::any_of(relatives, [&](const Relative& other) {
+    return other.file.filename() != issued.serial && other.has_same_key;
+  });
 }
 
 }  // namespace
@@ -158,6 +171,12 @@ Result<std::vector<Issued>> renewals_in(const fs::path& directory) {
     if (renews) renewals.push_back(issued);
   }
   return renewals;
+}
+
+Result<bool> had_key_of(const fs::path& directory, const Issued& issued, int64_t expires_unix_ms) {
+  ASSIGN_OR_RETURN(std::vector<Relative> then, relatives_of(directory, issued));
+  std::erase_if(then, [&](const Relative& one) { return one.expires_unix_ms != expires_unix_ms; });
+  return !then.empty() && std::ranges::all_of(then, &Relative::has_same_key);
 }
 
 Result<std::optional<Issued>> read_issued(const fs::path& file, X509& authority,

@@ -38,6 +38,10 @@ Result<std::map<Principal, std::set<std::string>>> serials_in(
     const std::filesystem::path& directory);
 // The hosts' latest certificates that renew an earlier one, and have not been revoked.
 Result<std::vector<Issued>> renewals_in(const std::filesystem::path& directory);
+// Whether the folder shows that the holder's certificate which expires then has the key of
+// `issued`.
+Result<bool> had_key_of(const std::filesystem::path& directory, const Issued& issued,
+                        int64_t expires_unix_ms);
 // It gives nothing if there is no such file, or if that is no certificate of this authority's.
 Result<std::optional<Issued>> read_issued(const std::filesystem::path& file, X509& authority,
                                           const Revocations& revoked);

@@ -3,10 +3,11 @@
 import itertools
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
-from harness import Cli, output_of, wait_until
+from harness import FAILED, Cli, output_of, wait_until
 from harness.certificates import age
 from harness.intruder import put
 from test_certificates import add_host, expiry_s
@@ -87,6 +88,15 @@ def test_an_earlier_keys_renewal_from_a_fast_clock_keeps_no_other_out(cluster):
     add_host(cluster, "a")
     renewal = cluster.cli("certs", "renew", "--host", "a", "--valid-for", "400d")
     assert renewal["confirmed_hosts"] == ["a"]
+
+
+def test_no_renewal_is_promised_to_a_host_that_went_down_with_another_key(cluster):
+    hosts = [add_host(cluster, name, "--valid-for", "100d") for name in "ab"]
+    for host in hosts:
+        host.kill_agent(signal.SIGTERM)
+    cluster.cli("certs", "issue", cluster.certs, "--host", "a")
+    renewal = cluster.cli("certs", "renew", expect=FAILED)
+    assert (renewal["unconfirmed_hosts"], renewal["unreachable_hosts"]) == (["a"], ["b"])
 
 
 def test_a_renewal_fits_the_members_that_were_there_before_an_address_was_added(tmp_path):

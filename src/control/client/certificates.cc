@@ -157,7 +157,8 @@ Result<Delivery> deliver_revocations(const Client& client, const std::filesystem
       has_it);
 }
 
-Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts) {
+Result<Delivery> deliver_renewals(const Client& client, const std::filesystem::path& directory,
+                                  std::span<const Issued> hosts) {
   std::map<std::string, int64_t> expiries;
   for (const Issued& issued : hosts) expiries.emplace(issued.holder.name, issued.expires_unix_ms);
   const auto has_it = [&](const records::Host& host) {
@@ -169,8 +170,25 @@ Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> 
   };
   std::set<std::string> names;
   for (const auto& [name, expiry] : expiries) names.insert(name);
-  return await(
-      client, names, [&](const std::string& host) { return names.contains(host); }, has_it);
+  const auto is_named = [&](const std::string& host) { return names.contains(host); };
+  ASSIGN_OR_RETURN(Delivery delivery, await(client, names, is_named, has_it));
+  if (delivery.unreachable.empty()) return delivery;
+
+  // A host takes only a renewal of its own key, which the date that it last published tells.
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> fleet, client.registry().hosts());
+  for (const HostEntry& host : fleet) {
+    const std::string& name = host.record.name();
+    const int64_t expiry = host.figures.certificate_expires_unix_ms();
+    if (expiry == 0 || std::ranges::count(delivery.unreachable, name) == 0) continue;
+    const auto renewal =
+        std::ranges::find(hosts, Principal{Principal::Role::kHost, name}, &Issued::holder);
+    ASSIGN_OR_RETURN(const bool fits, had_key_of(directory, *renewal, expiry));
+    if (fits) continue;
+    std::erase(delivery.unreachable, name);
+    delivery.unconfirmed.push_back(name);
+  }
+  std::ranges::sort(delivery.unconfirmed);
+  return delivery;
 }
 
 }  // namespace caravan

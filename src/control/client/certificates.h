@@ -18,7 +18,7 @@ namespace caravan {
 struct Delivery {
   std::vector<std::string> confirmed;
   std::vector<std::string> unreachable;   // They will once they reach etcd.
-  std::vector<std::string> unconfirmed;   // They show signs of life, and have not in good time.
+  std::vector<std::string> unconfirmed;   // They are alive and have not, or may be unable to.
   std::vector<std::string> longer_lived;  // They keep a certificate that outlasts their renewal.
 };
 
@@ -40,6 +40,7 @@ Result<std::set<std::string>> hosts_of_fleet(const Client& client);
 // person is.
 Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory,
                                      const std::set<Principal>& revoked);
-Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts);
+Result<Delivery> deliver_renewals(const Client& client, const std::filesystem::path& directory,
+                                  std::span<const Issued> hosts);
 
 }  // namespace caravan

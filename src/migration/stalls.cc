@@ -66,8 +66,9 @@ void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
     Guest& guest = guests_[GuestIndex{news.guest()}];
     if (!guest.trip || guest.trip->loan != news.loan()) continue;
     Trip& trip = *guest.trip;
-    // One that was never known to run there has stood still throughout.
-    if (!trip.running_at && news.over()) continue;
+    // One that was never known to run there has stood still throughout, or until it was taken over.
+    const bool stood = !trip.running_at && news.over();
+    if (stood && (news.has_waiting_for_us() || !news.has_longest())) continue;
 
     const Instant at = sent_at(trip.clock_offset ? trip.clock_offset : clock_offset_);
     if (news.has_longest()) {
@@ -75,6 +76,7 @@ void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
       const Instant until = std::min(since + duration_of(news.longest().lasted_us()),
                                      trip.settled_at.value_or(kNever));
       guest.longest = std::max(guest.longest, until - trip.start_of(since));
+      if (stood) trip.running_at = until;
     }
     trip.accounted_for = news.over();
     trip.waiting_since.reset();
@@ -87,9 +89,10 @@ Stalls::Range Stalls::longest(const Guest& guest, Instant now) const {
   const Trip& trip = *guest.trip;
   const Instant end = trip.settled_at.value_or(now);
   const Duration known = std::max(guest.longest, trip.running_at.value_or(end) - trip.paused_at);
-  if (!trip.running_at || (trip.accounted_for && !trip.waiting_since)) return {known, known};
+  if (trip.accounted_for && !trip.waiting_since) return {known, known};
 
   const Instant heard_at = trip.accounted_for ? end : std::clamp(news_at_, trip.paused_at, end);
+  if (!trip.running_at) return {std::max(guest.longest, heard_at - trip.paused_at), known};
   const Instant since = trip.start_of(trip.waiting_since.value_or(heard_at));
   return {std::max(known, trip.waiting_since ? heard_at - since : Duration{}),
           std::max(known, end - since)};

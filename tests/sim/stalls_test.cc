@@ -46,6 +46,18 @@ TEST_F(Stall, IsNotGivenIfOnlyEtcdSaysThatTheGuestHasMoved) {
   cut_link(0);
 }
 
+TEST_F(Stall, NorIfThatGuestHadNoLoan) {
+  fill(source, 0);
+  commit_unheard();
+  cut_link(1);
+  world.scheduler.sleep(10s);
+  EXPECT_FALSE(report().has_stall_ms()) << report().stall_ms().max();
+  --etcd_cuts(source);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_FALSE(move->ending->has_stall_ms()) << move->ending->stall_ms().max();
+  cut_link(0);
+}
+
 TEST_F(Stall, IsNotGivenIfTheCopyIsQuarantinedWhileTheGuestMayRun) {
   held = every(Kind::kWord);
   start(vms, Options::POSTCOPY);
@@ -194,6 +206,15 @@ TEST_F(Stall, EndsAtTheTakeoverThoughTheWordIsLate) {
   EXPECT_EQ(finish(), Migration::COMMITTED);
   --etcd_cuts(source);
   EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
+}
+
+TEST_F(Stall, AlsoForAGuestWithoutALoan) {
+  fill(source, 0);
+  commit_unheard();
+  world.scheduler.sleep(1s);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  --etcd_cuts(source);
+  EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(0), testing::Lt(500)));
 }
 
 TEST_F(Stall, AndThoughARequestAtTheOldAddressWaitsForThatWord) {

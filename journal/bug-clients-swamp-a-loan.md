@@ -35,8 +35,18 @@ The fault test still failed. Its link had been measured at 1 Mbit/s just after t
 
 **Fix.** On a short path a loan ends after 20 ms if its waiting requests need over 600 ms of the link itself, so it gets no leave (`SwampedLoan.GetsNoLeave`). A burst that arrives between the leave and the takeover is still not bounded.
 
+Two independent testers then closed all 768 again: with a `--bandwidth` far above the link's rate, with one just below it, and with a slow way back. Any estimate of the link can be wrong, so the second fix needs none.
+A read leaves no trace. Once the source knows of the move, it answers `MOVED` on every connection that waits for no write, without the last replies (`WaitingRoom::hand_out`).
+And `--bandwidth` excuses waiting requests only while the rest of the copy needs 300 ms of it, since until then no leave can come. Two runs each of the generous limit and the slow way back closed nothing, and the longest wait was 0.86 s.
+
+We did not redirect single reads ahead of a write on their connection, since the repeated read would see that write. So such a connection is still closed if the last replies take over 2 s.
+The cost is that a read may be executed twice. The tests are `AcrossTheCommit.ButAReadIsSentOnAsSoonAsTheMoveIsKnown`, the one after it, and `SwampedLoan.NorUnderALimitThatIsFarAboveTheLinksRate`.
+
 ## `stall_ms` counted a wait after the takeover
 
 **How it showed.** The link was cut as the destination took a VM over. The VM served there after 0.2 s, but the figure was 2.46 s, the wait of one request at the old address.
 
 **Fix.** From leave on, the source counts a request's wait only if the VM is recalled. The destination reports the stops there. The test is `Stall.AndThoughARequestAtTheOldAddressWaitsForThatWord`.
+
+A VM without a loan had the same fault, as an independent check of clients' records found. Its stop was counted until the source heard of the commit: 11 s after a cut of 10 s, though it had served within 1.2 s.
+It now ends at the takeover if the destination's word says when that was, and is left out otherwise. The tests are `Stall.NorIfThatGuestHadNoLoan` and `Stall.AlsoForAGuestWithoutALoan`.

@@ -48,7 +48,8 @@ void Forwarder::on_new_link() {
 }
 
 // Nearby, one guest's wait must end before it has used up the others' leases.
-void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s) {
+void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s,
+                     uint64_t bytes_to_copy) {
   const Instant limit = source_.now() - (source_.may_be_nearby() ? kLongestWaitNearby - kLapseGrace
                                                                  : 2 * kLongestLease);
   size_t waiting_bytes = 0;
@@ -59,9 +60,11 @@ void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_pe
       std::max(link_bytes_per_s * to_seconds(kSwampedAfter), kLeastSwampingBytes);
   const bool backed_up = static_cast<double>(waiting_bytes) > swamping_bytes;
   // These cannot be answered in time. To wait and see would risk a leave, after which nothing could
-  // bring them home. The first measurements can be far too low, so the operator's limit counts too.
-  const double hopeless_bytes =
-      2 * std::max(swamping_bytes, limit_bytes_per_s * to_seconds(kSwampedAfter));
+  // bring them home. The first measurements can be far too low, so the operator's limit counts too,
+  // for as long as it keeps the leave away.
+  const double limit_bytes = limit_bytes_per_s * to_seconds(kSwampedAfter);
+  const bool leave_is_far = static_cast<double>(bytes_to_copy) > limit_bytes;
+  const double hopeless_bytes = 2 * std::max(swamping_bytes, leave_is_far ? limit_bytes : 0);
   const bool hopeless =
       !capped && source_.may_be_nearby() && static_cast<double>(waiting_bytes) > hopeless_bytes;
   for (const GuestIndex guest : group_.indexes()) {

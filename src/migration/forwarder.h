@@ -23,7 +23,7 @@ class Forwarder {
   void guest_signalled(GuestIndex guest);
   void on_new_link();
   // `capped` says that the rate is the operator's, which does not bind clients.
-  void tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s);
+  void tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s, uint64_t bytes_to_copy);
   bool pack(Message& message);
 
   Status take_last_replies(const wire::Excerpts& replies);

@@ -194,7 +194,8 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   if (stalled()) tell(Stalled{});
   note_waits();
   forwarder_.tick(exporter_.link_bytes_per_s(), exporter_.capped(),
-                  static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8);
+                  static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8,
+                  exporter_.sender().frames_left() * kPageBytes);
   if (forwarder_.clients_outrun_link()) exporter_.note_clients_outrun_link();
   for (const GuestIndex guest : guests_held(protocol_, look()))
     heartbeat.add_guests_held(raw(guest));

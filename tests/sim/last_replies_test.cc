@@ -156,6 +156,20 @@ TEST_F(AcrossTheCommit, IfThoseAreLostAWriteIsNotSentOn) {
   cut_link(0);
 }
 
+TEST_F(AcrossTheCommit, ButAReadIsSentOnAsSoonAsTheMoveIsKnown) {
+  commit_slowly(replies);
+  EXPECT_TRUE(writer.pipeline(1, "rr", 900ms));
+  EXPECT_EQ(writer.redirects(), 1);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+TEST_F(AcrossTheCommit, UnlessAWriteFollowsIt) {
+  commit_slowly(replies);
+  EXPECT_FALSE(writer.pipeline(1, "rw", 5s));
+  EXPECT_EQ(writer.redirects(), 0);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
 TEST_F(AcrossTheCommit, ASourceWithoutAnAgentSendsClientsOnByItself) {
   commit_slowly(nothing);
   source.kill_agent();

@@ -58,6 +58,12 @@ class SwampedLoan : public Stage {
     EXPECT_LE(longest_wait, 1s);
   }
 
+  void narrow_the_link() {
+    for (const auto& [from, to] :
+         {std::pair(&source, &destination), std::pair(&destination, &source)})
+      world.network.wire(from->name(), to->name()).bits_per_s = 4e6;
+  }
+
   void read_until_moved() {
     Copy& home = copy(vms[0], source);
     const std::shared_ptr<Socket> socket = home.connect();
@@ -111,9 +117,13 @@ TEST_F(SwampedLoan, IsFollowedByAnotherIfThatWasOneBurst) {
 // The audit of a pre-copy is over before any request has waited for long.
 TEST_F(SwampedLoan, GetsNoLeave) {
   bandwidth_bits_per_s = 0;
-  for (const auto& [from, to] :
-       {std::pair(&source, &destination), std::pair(&destination, &source)})
-    world.network.wire(from->name(), to->name()).bits_per_s = 4e6;
+  narrow_the_link();
+  drain(Options::PRECOPY);
+}
+
+TEST_F(SwampedLoan, NorUnderALimitThatIsFarAboveTheLinksRate) {
+  bandwidth_bits_per_s = 1'000'000'000;
+  narrow_the_link();
   drain(Options::PRECOPY);
 }
 

@@ -1,6 +1,7 @@
 #include "hypervisor/simulated/guest/waiting_room.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/units.h"
 
@@ -61,10 +62,18 @@ bool WaitingRoom::hand_out(std::optional<Endpoint> moved_to) {
              entry.ticket == reply->ticket ? std::optional(Reply{reply->bytes}) : std::nullopt);
     }
   }
-  if (!moved_to || entries_.empty() || (queued_ && mode != Mode::kClosed)) return any;
-  for (const Entry& entry : std::exchange(entries_, {}))
-    settle(entry, redirect(entry.request, *moved_to));
-  return true;
+  if (!moved_to || entries_.empty()) return any;
+  // A read leaves no trace, so only a write's connection must learn what has been executed.
+  std::set<uint64_t> in_doubt;
+  for (const Entry& entry : entries_) {
+    if (entry.page && queued_ && mode != Mode::kClosed) in_doubt.insert(entry.client.serial);
+  }
+  const size_t waiting = entries_.size();
+  for (Entry& entry : std::exchange(entries_, {})) {
+    in_doubt.contains(entry.client.serial) ? entries_.push_back(std::move(entry))
+                                           : settle(entry, redirect(entry.request, *moved_to));
+  }
+  return any || entries_.size() < waiting;
 }
 
 void WaitingRoom::give_up() {

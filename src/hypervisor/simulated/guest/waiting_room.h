@@ -29,8 +29,8 @@ class WaitingRoom {
   void resume_loan();
   // Queues the connection's request, which has waited since then. False if it must wait on.
   bool enter(Client client, Connection& connection, Instant since);
-  // Gives the connections the replies that have come. Requests that are known never to be executed
-  // are sent to `moved_to`. Returns whether that has answered any.
+  // Gives the connections the replies that have come. Requests that are known to have no effect are
+  // sent to `moved_to`. Returns whether that has answered any.
   bool hand_out(std::optional<Endpoint> moved_to);
   // Nobody can say whether the requests were executed, so their connections are closed.
   void give_up();

@@ -55,8 +55,8 @@ address before the change and finds none after it.
 
 ## What remains
 
-- If etcd loses its data, the next agent knows only the blocks of living guests, and goes on from a random one of the 1,024. The
-  guide to a restore therefore says to wait ten minutes before VMs are created or moved.
+- If etcd loses its data and the host loses [its own copy](bug-address-reused-after-a-restore.md), the next agent knows only the blocks of living guests. The
+  guide to a restore therefore says to wait ten minutes before VMs are created on such a host or moved there.
 - If etcd fails while a destination is starting more guests than it has ports in reserve, the drain aborts.
 - Two clusters on one IP address keep apart only for the blocks that a running agent holds.
 - Other programs that bind a port of the range on purpose are not stopped.

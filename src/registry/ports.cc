@@ -1,6 +1,8 @@
 // Ports: which blocks of an IP address's ports may still be in a client's hands. Each host keeps
 // its own holdings in the address's record, and reads the others' by its own machine's clock.
 
+#include "registry/ports.h"
+
 #include "base/file.h"
 #include "base/random.h"
 #include "proto/calls.pb.h"
@@ -20,9 +22,23 @@ const std::string& this_boot() {
   return kBoot;
 }
 
-// The blocks that `self` must leave alone. An earlier agent of its host cannot say when it last
-// used its own, so their cooldown starts now, and starts again if the host has rebooted since.
-records::Ports of_others(const records::Ports& all, const Incarnation& self, Duration cooldown) {
+std::string holdings_of(const std::string& host, const records::Ports& all) {
+  records::Ports own;
+  for (const records::Ports::Holding& holding : all.holdings()) {
+    if (holding.host() == host) *own.add_holdings() = holding;
+  }
+  return own.SerializeAsString();
+}
+
+// A damaged record says no more than a missing one, and the next write repairs it.
+records::Ports ports_in(const Snapshot& snapshot, const std::string& ip) {
+  return decode<records::Ports>(snapshot, keys::ports(ip)).value_or(records::Ports());
+}
+
+}  // namespace
+
+records::Ports ports_of_others(const records::Ports& all, const Incarnation& self,
+                               Duration cooldown) {
   const int64_t now = Clock::now().time_since_epoch() / 1ms;
   records::Ports others;
   others.set_latest(all.latest());
@@ -45,21 +61,6 @@ PortBlocks blocks_in(const records::Ports& ports) {
   return blocks;
 }
 
-std::string holdings_of(const std::string& host, const records::Ports& all) {
-  records::Ports own;
-  for (const records::Ports::Holding& holding : all.holdings()) {
-    if (holding.host() == host) *own.add_holdings() = holding;
-  }
-  return own.SerializeAsString();
-}
-
-// A damaged record says no more than a missing one, and the next write repairs it.
-records::Ports ports_in(const Snapshot& snapshot, const std::string& ip) {
-  return decode<records::Ports>(snapshot, keys::ports(ip)).value_or(records::Ports());
-}
-
-}  // namespace
-
 Status HostRegistry::hold_ports(const std::string& ip, Duration cooldown,
                                 const PortBlocks::Choice& choose) {
   const Incarnation self{host_, incarnation_};
@@ -69,7 +70,7 @@ Status HostRegistry::hold_ports(const std::string& ip, Duration cooldown,
                      call([&](calls::Request& r) { r.set_read_ports(ip); }));
     // A call that was overtaken may have been the second run of one that was not.
     if (sent == holdings_of(host_, read.ports())) return true;
-    const records::Ports others = of_others(read.ports(), self, cooldown);
+    const records::Ports others = ports_of_others(read.ports(), self, cooldown);
     const PortBlocks chosen = choose(blocks_in(others));
 
     calls::Request request;

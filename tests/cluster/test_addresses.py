@@ -61,6 +61,23 @@ def test_deleted_guests_keep_their_addresses_across_agents_and_restarts(cluster)
         host.start()
 
 
+def test_addresses_are_kept_across_a_restore_and_a_restart(cluster):
+    # Four blocks of ports, of which each agent uses one.
+    host = cluster.add_host("a", flags=("--guest-ports", "20000-20063"))
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "256KiB")
+    create, owners = ("vm", "create", "--host", "a", "--template", "t"), Owners()
+    snapshot = cluster.snapshot()
+    for turn in range(4):
+        cluster.cli(*create, f"vm{turn}")
+        owners.note(cluster)
+        cluster.cli("vm", "delete", f"vm{turn}")
+        host.kill_agent()
+        cluster.restore(snapshot)
+        host.start()
+        cluster.await_recovery()
+    assert "another VM's" in cluster.cli.error(*create, "one-too-many", expect=None)
+
+
 @pytest.mark.parametrize("folder", ["old", "empty"])
 def test_addresses_are_kept_whatever_happens_to_the_state_folder(cluster, tmp_path, folder):
     # Eight blocks of ports, of which each agent uses one.

@@ -15,6 +15,7 @@
 #include "agent/daemon/memo_file.h"
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
+#include "agent/daemon/port_ledger.h"
 #include "agent/daemon/ports.h"
 #include "agent/daemon/state_folder.h"
 #include "agent/daemon/token.h"
@@ -339,11 +340,9 @@ void take_no_more_vms(Host& host) {
     return ok();
   });
   orphans.end_forwarders();
-  guest_ports.open([&](const PortBlocks::Choice& choose) {
-    // Nobody adopts the addresses that an earlier agent left redirecting.
-    const Duration cooldown = kRedirectFor + GuestPorts::kCooldown;
-    return host.registry.hold_ports(options.listen.ip(), cooldown, choose);
-  });
+  // Nobody adopts the addresses that an earlier agent left redirecting.
+  PortLedger port_ledger(options, host.registry, kRedirectFor + GuestPorts::kCooldown);
+  guest_ports.open(std::bind_front(&PortLedger::hold, &port_ledger));
   catch_up([&] { return template_reports.restore(); });  // No running guest waits for it.
 
   start_thread(

@@ -659,6 +659,8 @@ def cordons(history):
                     else each["end"] > command["t"]
                 ):
                     allowed.add("ready" if each["words"][1] == "uncordon" else "cordoned")
+            if "ready" in allowed:
+                allowed.add("closed")  # That is a host without a cordon whose agent is stopping.
             if host["state"] not in allowed:
                 failed = [
                     f"`{' '.join(each['words'][:3])}` gave {each['code']}: "

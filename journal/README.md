@@ -9,6 +9,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 
 In a bug's file, a *case* such as `fleet:new_vm_is_called_lost` is a script with which an independent check showed that bug on real processes. Those scripts are not part of the project,
 so each file also names a test that is. A number such as K12 is a bug's place in a list of those that were known in 0.1.0.
+The independent checks, testers and reviews that the entries name were AI models that had not written the code, and their verdicts are model-labelled.
 [open.md](open.md) has the bugs that are still open.
 
 ## Entries

@@ -73,3 +73,33 @@ These runs of `caravan bench scenarios/lumenfield.toml --scale 1/64` alternated 
 | its worst stall, ms | 13.0, 22.4, 18.2 | 26.6, 18.7, 17.8 |
 
 So the registry and the fixes together cost a drain about 30 ms at 1 Gbit/s, and nothing that these runs can show without a limit.
+
+## With clients that stay on the source
+
+These runs of `caravan bench` alternated between 0.1.0 and a2aba742, at scale 1/16 and with TLS, on a quiet machine of 32 AMD EPYC cores. `uniform` and `heavy` at 1 Gbit/s ran side by side, and the rest alone.
+Each drain had a fresh seed, committed and was verified. No run is left out.
+
+| case | figure | 0.1.0 | a2aba742 |
+| --- | --- | --- | --- |
+| lumenfield at 1 Gbit/s | time, s | 41.48, 41.45, 41.46 | 41.59, 41.62, 41.62 |
+| | time over the floor | 1.026, 1.025, 1.025 | 1.029, 1.029, 1.029 |
+| | worst stall, ms | 29, 12, 18 | 12, 18, 14 |
+| | 99th percentile of replies, ms | 4.7, 4.3, 4.5 | 4.6, 4.8, 5.1 |
+| | source's cores | 0.49, 0.50, 0.53 | 0.65, 0.68, 0.71 |
+| | destination's cores | 0.72, 0.59, 0.62 | 0.63, 0.67, 0.70 |
+| lumenfield, unshaped | time, s | 1.41, 1.52, 1.71 | 1.54, 1.53, 1.66 |
+| | worst stall, ms | 21, 21, 28 | 19, 18, 22 |
+| | 99th percentile of replies, ms | 8.6, 8.1, 10.4 | 10.2, 10.2, 10.2 |
+| | cores that the machine's host took | 0.14, 0.46, 1.71 | 0.03, 0.04, 0.24 |
+| uniform at 1 Gbit/s | time over the floor | 1.038, 1.039, 1.038 | 1.041, 1.044, 1.042 |
+| | worst stall, ms | 18, 13, 12 | 16, 23, 17 |
+| heavy at 1 Gbit/s | time over the floor | 1.042, 1.039, 1.041 | 1.042, 1.044, 1.041 |
+| | worst stall, ms | 47, 39, 46 | 48, 38, 36 |
+| uniform, unshaped | time, s | 1.42, 1.58, 1.53 | 1.60, 1.50, 1.72 |
+| | cores that the machine's host took | 0.09, 0.70, 0.27 | 0.04, 0.01, 0.27 |
+
+At 1 Gbit/s the machine's host took at most 0.02 cores, except for 0.97 in a2aba742's second run of `uniform` and `heavy`.
+
+At 1 Gbit/s the fixes together cost lumenfield's drain 0.15 s, and its source a third more processor time. The source now forwards every request of a lent VM, which is the likely cause.
+The unshaped ranges overlap, but the runs of 0.1.0 were disturbed more. Its quietest runs are about a tenth quicker than those of a2aba742.
+The link adds no delay here, and the clients are beside both hosts. On a long link, each reply from a lent VM takes the link's round trip. The fixes after a2aba742 were not timed.

@@ -198,6 +198,14 @@ def test_untagged_files_stay_until_each_is_deleted_by_force(cluster):
     assert files_of(a) == []
 
 
+def test_a_deletion_that_is_repeated_leaves_the_untagged_file(cluster):
+    a, (digest,) = with_untagged_files(cluster, 2)
+    take(cluster, "a")
+    again = cluster.cli.error("template", "delete", "web", "--host", "a", "--force", expect=FAILED)
+    assert "--digest" in again and digest[:12] in again
+    assert copies(cluster, "untagged") == {("a", 2)} and len(files_of(a)) == 1
+
+
 def test_a_host_is_not_deleted_with_the_only_file_of_untagged_bytes(cluster):
     a, _ = with_untagged_files(cluster, 2)
     cluster.add_host("b")

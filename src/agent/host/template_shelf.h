@@ -42,6 +42,9 @@ class TemplateShelf {
   // Of the copies, and of the files that are not usable.
   std::vector<std::string> digests() const REQUIRES(host_lock);
   bool on_disk(const std::string& digest) const REQUIRES(host_lock);
+  bool is_untagged(const std::string& digest) const REQUIRES(host_lock) {
+    return !holds(digest) && files_.contains(digest) && !files_.at(digest).tagged;
+  }
   // Whether anything but the hold maps the held copy. It yields.
   bool is_mapped() const REQUIRES(host_lock);
 

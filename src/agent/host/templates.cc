@@ -180,6 +180,13 @@ Status Templates::remove_in_turn(State& state, bool force, const std::string& di
                  "host {} has several files of template {} ({:.12}); choose one with --digest",
                  host_.name(), state.shelf.name(), fmt::join(digests, ", "));
   }
+  // A deletion that is repeated must not go on to other bytes.
+  if (digest.empty() && !digests.front().empty() && state.shelf.is_untagged(digests.front())) {
+    return error(Code::kFailedPrecondition,
+                 "host {} has only an untagged file of template {} ({:.12}); to delete that, name "
+                 "it with --digest",
+                 host_.name(), state.shelf.name(), digests.front());
+  }
   RETURN_IF_ERROR(state.record.remove(digests.front(), force));
   state.only_fetched = false;
   state.undoable.reset();

@@ -97,6 +97,23 @@ def test_the_drain_of_a_roll_orders_no_cordon_that_could_come_late(cluster, flee
         assert not fleet.hosts_that_are("cordoned")
 
 
+@pytest.mark.parametrize("late", [False, True], ids=["at-once", "after-the-attempt"])
+def test_a_roll_names_the_vms_that_a_source_loses_in_its_drain(cluster, fleet, late):
+    fleet.add_site("oslo", full=1, spares=1)
+    runner = fleet.roll("--bandwidth", "1mbit", "--resume-within", "1s")
+    paused_drain(cluster, fleet)
+    cluster.hosts["oslo0"].kill()
+    if late:
+        wait_until(lambda: fleet.steps()["oslo0"] == "pending", "the attempt to fail")
+    cluster.hosts["oslo0"].start()
+    wait_until(lambda: not runner.running(), "the roll to end")
+    assert runner.exit_code() == FAILED and fleet.hooked() == ["oslo1"]
+    assert "lost on oslo0: oslo0-0, oslo0-1, oslo0-2" in member(fleet.status(), "oslo0")["reason"]
+    wait_until(lambda: cluster.hosts["oslo0"].show()["vms_lost"] == 3, "the host to count them")
+    cluster.cli("fleet", "retry", "oslo0")
+    assert "lost 3 of its VMs" in member(cluster.cli("fleet", "resume"), "oslo0")["reason"]
+
+
 def roll_to_a_dying_spare(cluster, fleet):
     cluster.add_host("a")
     b = cluster.add_host("b", prefix=FAULT_POINTS)

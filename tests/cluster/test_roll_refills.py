@@ -146,6 +146,27 @@ def test_a_refill_that_leaves_vms_in_quarantine_fails_its_host(cluster, fleet):
     assert f"migration {cluster.cli('migration', 'list')[-1]['id']}" in runner.log()
 
 
+def test_a_refill_whose_source_reboots_names_the_vms_that_it_loses(cluster, fleet):
+    for name in "ab":
+        cluster.add_host(name, prefix=("env", "CARAVAN_FAULT_POINTS=."))
+        cluster.cli("template", "create", "web", "--host", name, "--size", "1MiB")
+        cluster.cli("vm", "create", f"of-{name}", "--host", name, "--template", "web")
+    held = {name: fleet.hold(name) for name in "ab"}
+    runner = fleet.roll("--retries", 10)
+    (first,) = wait_until(fleet.hooked, "the first hook")
+    held.pop(first).unlink()
+    (last,) = wait_until(lambda: fleet.hooked()[1:], "the second hook")
+    source = cluster.hosts[first]
+    reached = source.stop_at("copying")
+    held[last].unlink()
+    reached()
+    source.kill()
+    source.start()
+    wait_until(lambda: not runner.running(), "the roll to end")
+    assert (runner.exit_code(), fleet.steps()[last]) == (FAILED, "failed")
+    assert f"were lost on {first}: of-" in runner.log()
+
+
 def test_a_refill_that_is_half_done_is_finished(cluster, fleet):
     """As one with `--commit each` is left by a failure. Here an operator has begun it."""
     fleet.add_site("oslo", full=2, spares=0, memory=ROOMY)

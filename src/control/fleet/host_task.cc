@@ -229,7 +229,8 @@ Status HostTask::refill() const {
 Status HostTask::take_in() const {
   RETURN_IF_ERROR(count_vms_when_quiet().status());
   ASSIGN_OR_RETURN(const VmNames vms, find_refill(client, roll, host));
-  return vms.empty() ? ok() : move({vms.begin(), vms.end()}, host.refill_source(), host.name());
+  if (vms.empty()) return moves.finish_earlier(options().migration());  // They may just be lost.
+  return move({vms.begin(), vms.end()}, host.refill_source(), host.name());
 }
 
 Status HostTask::move(const std::vector<std::string>& vms, const std::string& from,

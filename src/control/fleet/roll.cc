@@ -82,6 +82,14 @@ std::string templates_missing(const RollHost& before, const api::Host& now) {
   return fmt::format("it no longer holds these templates: {}", fmt::join(missing, ", "));
 }
 
+// Lost VMs fail a host only if the roll was moving them, but no report passes over them.
+std::string remarks_on(const RollHost& before, const api::Host& now) {
+  std::string remarks = templates_missing(before, now);
+  if (now.vms_lost() == 0) return remarks;
+  return fmt::format("{}{}it has lost {} of its VMs; see `caravan vm list --host {}`", remarks,
+                     remarks.empty() ? "" : "; ", now.vms_lost(), now.name());
+}
+
 // The host has been serviced whatever came of this.
 void end_refill(RollHost& host, const Status& result) {
   host.set_step(RollHost::DONE);
@@ -319,7 +327,7 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
     member->set_step(RollHost::RETURNING);
   } else {
     member->set_cordoned(false);
-    end_turn(*member, RollHost::DONE, templates_missing(*member, host), now_ms);
+    end_turn(*member, RollHost::DONE, remarks_on(*member, host), now_ms);
   }
 }
 

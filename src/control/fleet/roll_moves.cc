@@ -1,12 +1,14 @@
 #include "control/fleet/roll_moves.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 
 #include <set>
 
 #include "base/ids.h"
 #include "base/random.h"
 #include "control/client/migrations.h"
+#include "control/client/sightings.h"
 #include "control/fleet/polling.h"
 #include "migration/protocol/timing.h"
 
@@ -37,12 +39,38 @@ RollMoves::RollMoves(Client client, const api::RollHost& host,
       id_(host.migration()),
       source_(host.migration_source()),
       ended_(id_.empty()),
+      accounted_for_(ended_),
       stored_id_(id_) {}
 
 Status RollMoves::finish_earlier(const api::MigrationOptions& options) {
-  if (has_seen_the_end()) return ok();
+  if (is_done_with_it()) return ok();
   ASSIGN_OR_RETURN(const Migration status, settle(options));
-  return check_ended_safely(status);
+  return account_for(status);
+}
+
+// An abort does not say whether the source still has the VMs. While that is not known, the roll
+// keeps the migration, and looks again.
+Status RollMoves::account_for(const Migration& status) {
+  Status safe = check_ended_safely(status);
+  bool known = true;
+  if (safe.ok() && status.state() == Migration::ABORTED) {
+    const auto sightings = look_for_names(client_, {status.vms().begin(), status.vms().end()});
+    known = sightings.ok();
+    std::vector<std::string> lost;
+    for (const Sighting& each : sightings.value_or(std::vector<Sighting>())) {
+      if (each.vm.host() != status.source()) continue;
+      if (each.vm.state() == api::Vm::LOST) lost.push_back(each.vm.name());
+      if (each.vm.state() == api::Vm::UNKNOWN) known = false;
+    }
+    if (!lost.empty()) {
+      known = true;
+      safe = error(Code::kDataLoss, "VMs of migration {} were lost on {}: {}", status.id(),
+                   status.source(), fmt::join(lost, ", "));
+    }
+  }
+  const MutexLock lock(mutex_);
+  if (status.id() == id_) accounted_for_ = known;
+  return safe;
 }
 
 Status RollMoves::carry_out(const std::string& source, const api::MigrationOptions& options,
@@ -67,7 +95,7 @@ Status RollMoves::carry_out(const std::string& source, const api::MigrationOptio
     if (verdict_on(latest) != Verdict::kRefused) status = latest;
   }
   RETURN_IF_ERROR(status.status());
-  RETURN_IF_ERROR(check_ended_safely(*status));
+  RETURN_IF_ERROR(account_for(*status));
   const Verdict verdict = verdict_on(*status);
   if (verdict == Verdict::kDone) return ok();
   if (verdict == Verdict::kDamaged) {
@@ -118,7 +146,7 @@ Status RollMoves::announce(const std::string& source, api::StartMigrationRequest
   MutexLock lock(mutex_);
   id_ = request.id();
   source_ = source;
-  ended_ = false;
+  ended_ = accounted_for_ = false;
   runner_.signal();
   while (stored_id_ != id_ && directive_ != Directive::kLeave) {
     lock.unlock();
@@ -178,6 +206,7 @@ Result<Migration> RollMoves::see_through(Migration status, Whose whose,
   destination_ = status.destination();
   const MutexLock lock(mutex_);
   ended_ = is_final(status);
+  accounted_for_ = status.state() != Migration::ABORTED;
   return status;
 }
 
@@ -216,6 +245,11 @@ void RollMoves::note_stored(const api::RollHost& host) {
 bool RollMoves::has_seen_the_end() const {
   const MutexLock lock(mutex_);
   return ended_;
+}
+
+bool RollMoves::is_done_with_it() const {
+  const MutexLock lock(mutex_);
+  return ended_ && accounted_for_;
 }
 
 }  // namespace caravan

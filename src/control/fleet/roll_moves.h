@@ -35,7 +35,7 @@ class RollMoves {
             Notifier& runner);
 
   // Sees to its end the migration that an earlier attempt or runner has left, if there is one. It
-  // gives the errors of `check_ended_safely`.
+  // gives the errors of `check_ended_safely`, and DATA_LOSS if its source has lost VMs of it.
   Status finish_earlier(const api::MigrationOptions& options);
   // OK if the migration that `start` makes has committed, and ABORTED if it has aborted. `start`
   // must pass its argument on, and may be refused any number of times first.
@@ -51,11 +51,14 @@ class RollMoves {
   // stored, and the second follows once a record has been.
   void write_to(api::RollHost& host) const;
   void note_stored(const api::RollHost& host);
-  bool has_seen_the_end() const;  // Of the migration in that record.
+  // Whether the migration in that record has ended, and it is known what became of its VMs.
+  bool is_done_with_it() const;
 
  private:
   enum class Whose { kOwn, kAnothers };
 
+  bool has_seen_the_end() const;
+  Status account_for(const api::Migration& status);
   Status announce(const std::string& source, api::StartMigrationRequest& request);
   Result<api::Migration> settle(const api::MigrationOptions& options);
   Result<api::Migration> see_through(api::Migration status, Whose whose,
@@ -75,6 +78,7 @@ class RollMoves {
   std::string id_ GUARDED_BY(mutex_);  // Of the latest of the roll's own.
   std::string source_ GUARDED_BY(mutex_);
   bool ended_ GUARDED_BY(mutex_);
+  bool accounted_for_ GUARDED_BY(mutex_);
   std::string stored_id_ GUARDED_BY(mutex_);
   std::string waits_for_ GUARDED_BY(mutex_);
 };

@@ -206,7 +206,7 @@ class Runner {
       mixes_.doubt();
       RollHost& member = *find_host(next, name);
       // Whoever cancels the roll is told how it has ended.
-      if (moves_.at(name).has_seen_the_end() && !is_called_off(next) && !leaving) {
+      if (moves_.at(name).is_done_with_it() && !is_called_off(next) && !leaving) {
         member.clear_migration();
         member.clear_migration_source();
       }

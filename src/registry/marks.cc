@@ -76,10 +76,16 @@ bool is_overruled(const Snapshot& snapshot, const records::Vm& copy, GenerationI
 
 Status note_deleted_for_good(Store& store, std::span<const records::Vm> vms) {
   ASSIGN_OR_RETURN(Findings findings, read_findings(store, vms));
+  std::vector<KeyRange> displacements;
+  for (const records::Vm& vm : vms)
+    displacements.push_back(KeyRange::only(keys::displaced(uid_of(vm))));
+  ASSIGN_OR_RETURN(const Snapshot marks, store.read(displacements));
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     const auto has_it = [&](const auto& each) { return each.second.copy().uid() == vm.uid(); };
-    if (std::ranges::none_of(findings[vm.name()], has_it)) continue;
+    // A host that a revival has passed over may have yet to report its copy.
+    if (std::ranges::none_of(findings[vm.name()], has_it) && displaced_up_to(marks, vm) == 0)
+      continue;
     parts.push_back({.conditions = {Condition::absent(KeyRange::only(keys::vm(vm.name())))},
                      .writes = {{overruling_of(vm, GenerationId::kNone).key, kForGood}}});
   }

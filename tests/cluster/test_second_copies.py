@@ -57,6 +57,20 @@ def test_no_copy_of_a_vm_that_was_deleted_by_force_is_revived(cluster, hosts, vm
     cluster.cli("vm", "discard", vm, "--host", "b")
 
 
+def test_nor_is_one_that_is_reported_only_after_the_deletion(cluster, hosts, vm):
+    _, b = hosts
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    findings = ("operator", "get", "--prefix", f"/caravan/findings/{vm}/")
+    wait_until(lambda: not etcdctl(cluster, *findings).stdout, "no copy to be on record")
+    cluster.cli("vm", "delete", vm, "--force")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    revival = ("vm", "revive", vm, "--host", "b", "--force")
+    assert "has been deleted" in cluster.cli.error(*revival, expect=FAILED)
+    assert not cluster.vms()
+
+
 @pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])
 def test_a_host_that_was_passed_over_by_a_revival_stops_its_copy(cluster, hosts, vm, deleted):
     _, b = hosts

@@ -294,7 +294,8 @@ class Rules {
     const records::Migration& move = opening.record();
     const api::Migration& status = move.status();
     RETURN_IF_ERROR(check_end(status, End::kSource));
-    RETURN_IF_ERROR(validate(move, keys::migration_record(status.id())));
+    const std::string key = keys::migration_record(status.id());
+    RETURN_IF_ERROR(has_nothing_to_move(move) ? validate(status, key) : validate(move, key));
     RETURN_IF_ERROR(check_id(status));
     RETURN_IF_ERROR(check_members(move, status));
     if (is_round(status.id())) RETURN_IF_ERROR(record_of(status.round_of()).status());

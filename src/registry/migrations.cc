@@ -90,6 +90,39 @@ Result<Condition> confirm_owner(Store& store, const std::string& host,
   return Condition::not_written_since(KeyRange::only(keys::removals(host)), ownership.revision());
 }
 
+void add_provisos(Transaction& opening, const Provisos& provisos) {
+  for (const auto& [name, wanted] : provisos) {
+    const KeyRange key = KeyRange::only(keys::proviso(name));
+    opening.conditions.push_back(wanted.empty() ? Condition::absent(key)
+                                                : Condition::equals(key.begin, wanted));
+  }
+}
+
+Status called_off_in_time() {
+  return error(Code::kFailedPrecondition, "it was called off before it had started");
+}
+
+Status failed_proviso() {
+  return error(Code::kFailedPrecondition,
+               "since the rules were checked, they have changed or the command has lost its turn; "
+               "run it again");
+}
+
+// A drain with nothing to move needs no record. It gets the outcome that closing it would write,
+// and from then on nobody can call it off.
+Status take_id(Store& store, const Incarnation& source, const std::string& id,
+               const Provisos& provisos) {
+  Transaction taking = abort_of(id);
+  taking.conditions = {is_current(source), Condition::absent(KeyRange::under(keys::migration(id)))};
+  add_provisos(taking, provisos);
+  taking.reads.push_back({KeyRange::only(keys::incarnation(source.host))});
+  taking.reads.push_back({KeyRange::only(keys::forestalled(id))});
+  ASSIGN_OR_RETURN(const auto after, store.transact(taking));
+  RETURN_IF_ERROR(check_current(source, after));
+  if (after.has(keys::forestalled(id))) return called_off_in_time();
+  return outcome_in(after, id) ? ok() : failed_proviso();
+}
+
 }  // namespace
 
 Status Registry::open_migration(const Incarnation& source, const records::Migration& record,
@@ -98,6 +131,7 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
   const std::string& destination = record.status().destination();
   const std::vector<records::Vm> vms(record.vms().begin(), record.vms().end());
   RETURN_IF_ERROR(check_name("migration", id));
+  if (has_nothing_to_move(record)) return take_id(*store_, source, id, provisos);
   RETURN_IF_ERROR(check_name("host", destination));
   RETURN_IF_ERROR(check_group(source.host, vms));
   if (record.status().source() != source.host || destination == source.host) {
@@ -121,11 +155,7 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
     opening.conditions.push_back(Condition::absent(KeyRange::only(keys::outcome(whole))));
     opening.reads.push_back({KeyRange::only(keys::outcome(whole))});
   }
-  for (const auto& [name, wanted] : provisos) {
-    const KeyRange key = KeyRange::only(keys::proviso(name));
-    opening.conditions.push_back(wanted.empty() ? Condition::absent(key)
-                                                : Condition::equals(key.begin, wanted));
-  }
+  add_provisos(opening, provisos);
   Store::Reply after;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Condition undeleted, confirm_owner(*store_, source.host, vms));
@@ -137,16 +167,10 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
   }));
   RETURN_IF_ERROR(check_current(source, after));
   if (after.has(keys::migration_record(id), value)) return ok();
-  if (after.has(keys::forestalled(id)))
-    return error(Code::kFailedPrecondition, "it was called off before it had started");
+  if (after.has(keys::forestalled(id))) return called_off_in_time();
   if (outcome_in(after, whole))
     return error(Code::kFailedPrecondition, "{} has aborted", destination);
-  if (!provisos.empty() && !after.has(keys::migration_record(id))) {
-    return error(
-        Code::kFailedPrecondition,
-        "since the rules were checked, they have changed or the command has lost its turn; "
-        "run it again");
-  }
+  if (!provisos.empty() && !after.has(keys::migration_record(id))) return failed_proviso();
   return error(Code::kAlreadyExists, "the migration id '{}' has been used before", id);
 }
 

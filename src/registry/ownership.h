@@ -51,6 +51,10 @@ records::Vm after_move(records::Vm vm, const records::Migration& move);
 bool same_place(const records::Vm& a, const records::Vm& b);
 // INVALID_ARGUMENT unless these are distinct VMs of `host`, and few enough for one transaction.
 Status check_group(const std::string& host, std::span<const records::Vm> vms);
+// The drain of a host without VMs, which is over as it begins.
+inline bool has_nothing_to_move(const records::Migration& move) {
+  return move.vms().empty() && move.status().state() == api::Migration::COMMITTED;
+}
 
 std::vector<KeyRange> own_keys(std::span<const records::Vm> vms);
 // The value of keys::permit.

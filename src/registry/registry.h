@@ -127,6 +127,7 @@ class Registry {
 
   // FAILED_PRECONDITION unless the source owns every VM, with that uid and epoch. A round can be
   // opened only while its migration has no outcome, and a migration only while its `provisos` hold.
+  // A drain with nothing to move passes the same checks, but only takes its id.
   Status open_migration(const Incarnation& source, const records::Migration& record,
                         const Provisos& provisos = {});
   // Makes a small write, since an etcd that has reached its quota still answers reads. NOT_FOUND if

@@ -8,7 +8,7 @@ import pytest
 from harness import FAILED, REFUSED, UNSETTLED, wait_until
 from harness.gate import Gate, host_call
 from harness.intruder import etcdctl
-from test_known_defects import field, known_defect, promise
+from test_known_defects import field
 from test_last_agent import unmissed
 
 CREATION = ("vm", "create", "x", "--host", "a", "--template", "t")
@@ -76,7 +76,6 @@ def test_it_is_unsettled_if_etcd_is_silent_too(cluster):
         assert re.search("fell silent as it was asked to start a migration, m-", said)
 
 
-@known_defect("a drain with nothing to move opens no record, so nothing fences it")
 def test_a_drain_of_an_empty_host_that_was_called_off_sets_no_cordon(cluster):
     with Gate(cluster) as gate:
         host = add_gated_host(cluster, gate)
@@ -84,8 +83,8 @@ def test_a_drain_of_an_empty_host_that_was_called_off_sets_no_cordon(cluster):
         drain = ("drain", "a", "--to", "b")
         freeze_during(cluster, gate, host, host_call("find_host", b"\x01b"), *drain, expect=FAILED)
         host.thaw()
-        wait_until(lambda: cluster.cli("migration", "list"), "the start to be heard")
-        promise(not host.show()["cordoned_by"], "it is cordoned after all")
+        (late,) = wait_until(lambda: cluster.cli("migration", "list"), "the start to be heard")
+        assert late["state"] == "refused" and not host.show()["cordoned_by"]
 
 
 def test_a_creation_whose_record_has_no_reply_leaves_no_lost_vm(cluster):

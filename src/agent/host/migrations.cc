@@ -148,7 +148,17 @@ Result<api::Migration> Migrations::drain_nothing(api::Migration status,
   status.set_state(dry_run ? api::Migration::FITS : api::Migration::COMMITTED);
   status.set_reason("there was nothing to move");
   if (dry_run) return status;
-  if (!request.cordoned()) RETURN_IF_ERROR(host_.registry.cordon(status.started_by()));
+  records::Migration record;
+  *record.mutable_status() = status;
+  const Status opened =
+      host_.registry.open_migration(record, {request.provisos().begin(), request.provisos().end()});
+  if (absl::IsFailedPrecondition(opened)) {
+    status.set_state(api::Migration::REFUSED);
+    status.set_reason(message_of(opened));
+  } else {
+    RETURN_IF_ERROR(opened);
+    if (!request.cordoned()) RETURN_IF_ERROR(host_.registry.cordon(status.started_by()));
+  }
   RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
   return status;
 }

@@ -1,14 +1,11 @@
 """For a VM's clients, the API, the metrics and the page."""
 
-import importlib
 import socket
 import subprocess
-import sys
 import urllib.error
 import urllib.request
 
-import grpc
-from lab import BIN, SOURCE, Lab, resp, wait
+from lab import BIN, Lab, resp, wait
 
 TWO = {"a": "256MiB", "b": "256MiB"}
 QUIET = ("--private-fraction", 0.25, "--writes-per-s", 1, "--reads-per-s", 1)
@@ -85,37 +82,3 @@ def start_web(lab, *flags):
     )
     assert wait(lambda: http(lab.ip["ctl"], "/")[0] == 200, 15), "caravan web did not start"
     return lab.ip["ctl"]
-
-
-def api(lab, host, folder=None, role="operator"):
-    """Returns the modules of model.proto and agent.proto, and a stub for the host's agent."""
-    if "agent_pb2" not in sys.modules:
-        subprocess.run(
-            [
-                sys.executable,
-                "-m",
-                "grpc_tools.protoc",
-                f"-I{SOURCE}/proto",
-                f"--python_out={lab.dir}",
-                f"--grpc_python_out={lab.dir}",
-                "model.proto",
-                "agent.proto",
-            ],
-            check=True,
-        )
-        sys.path.insert(0, str(lab.dir))
-    model, messages, services = (
-        importlib.import_module(name) for name in ("model_pb2", "agent_pb2", "agent_pb2_grpc")
-    )
-    files = [
-        ((folder or lab.dir / "certs") / name).read_bytes()
-        for name in ("ca.crt", f"{role}.key", f"{role}.crt")
-    ]
-    channel = grpc.secure_channel(
-        f"{lab.ip[host]}:7400",
-        grpc.ssl_channel_credentials(*files),
-        [("grpc.ssl_target_name_override", host), ("grpc.enable_http_proxy", 0)],
-    )
-    stub = services.AgentStub(channel)
-    stub.channel = channel
-    return model, messages, stub

@@ -3,10 +3,13 @@
 import contextlib
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from faults.network import Namespace, why_unavailable
-from harness import ABORTED, BIN, FAILED, REFUSED, Cli, wait_until
+from harness import ABORTED, BIN, DONE, FAILED, REFUSED, Cli, wait_until
+from harness.gate import Gate
+from test_known_defects import known_defect, promise
 from test_networks import usual_port_for_migrations
 from test_placement import add, apply_two_families
 
@@ -120,6 +123,33 @@ def test_no_part_of_a_split_moves_while_a_vm_is_in_another_migration(cluster):
         assert id in cluster.cli.error("drain", "a", "--split", expect=FAILED)
         cluster.cli("migration", "cancel", id)
     assert hosts_of_vms(cluster) == {"a"} and cluster.hosts["a"].show()["state"] == "ready"
+
+
+@pytest.mark.parametrize("which", ["web-0", "web", ""], ids=["a-vm", "a-part", "all"])
+def test_a_split_goes_on_without_vms_that_are_deleted_after_its_survey(cluster, which):
+    add_site(cluster, b="8MiB", c="8MiB")
+    vms = set(cluster.vms())
+    deleted = {vm for vm in vms if vm.startswith(which)}
+    with ThreadPoolExecutor() as pool, Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/rules/")
+        drain = pool.submit(cluster.cli, "drain", "a", "--split", "--etcd", gate.url)
+        gate.wait_until_closed()
+        cluster.cli("vm", "delete", *deleted)
+        gate.open()
+        done = drain.result()
+    assert done["source_empty"] and set(done["committed_vms"]) == vms - deleted
+
+
+@known_defect("an agent checks only that the program is there and may be run")
+def test_a_host_whose_guests_program_cannot_start_is_passed_over(cluster, tmp_path):
+    b, _ = add_site(cluster, b="256MiB", c="64MiB")
+    b.kill_agent()
+    (tmp_path / "caravan-guest").symlink_to("/bin/false")
+    b.use(Cli(program=shutil.copy(BIN / "caravan", tmp_path), **cluster.cli.environment))
+    b.start()
+    done = cluster.cli("drain", "a", expect=(DONE, ABORTED))
+    os.unlink(tmp_path / "caravan")
+    promise(done["destination"] == "c", done["reason"])
 
 
 def test_a_host_without_the_guests_program_is_closed_until_it_has_one(cluster, tmp_path):

@@ -241,18 +241,36 @@ class Placer {
     return ok();
   }
 
+  // Takes the VMs that have gone since the survey out of `part`. Nothing starts if none is left.
+  Result<std::optional<Migration>> start(api::Placement::Group& part) const {
+    while (!part.vms().empty()) {
+      Result<Migration> status =
+          start_migration(client_, order_.source, request_of(part), order_.ignore_rules,
+                          order_.given_up, order_.before_start);
+      if (!absl::IsNotFound(status.status())) return status;
+      ASSIGN_OR_RETURN(const AgentClient agent, client_.agent(order_.source));
+      ASSIGN_OR_RETURN(const api::Census now, agent.survey({}));
+      const VmNames present = names_in(now);
+      auto& vms = *part.mutable_vms();
+      const auto gone = std::remove_if(
+          vms.begin(), vms.end(), [&](const std::string& vm) { return !present.contains(vm); });
+      if (gone == vms.end()) return status;
+      vms.erase(gone, vms.end());
+    }
+    return std::nullopt;
+  }
+
   // All parts start before any is followed, so that none depends on the caller staying. Admission
   // is atomic, so of two drains that race for a host's room, one is refused and goes on.
-  Status offer(const Split& plan) {
+  Status offer(Split plan) {
     if (plan.size() > 1) RETURN_IF_ERROR(check_none_moves());
     std::vector<Migration>& started = drain_.migrations;
     size_t next = started.size();
-    for (const api::Placement::Group& part : plan) {
-      ASSIGN_OR_RETURN(Migration status,
-                       start_migration(client_, order_.source, request_of(part),
-                                       order_.ignore_rules, order_.given_up, order_.before_start));
-      started.push_back(std::move(status));
+    for (api::Placement::Group& part : plan) {
+      ASSIGN_OR_RETURN(std::optional<Migration> status, start(part));
+      if (status) started.push_back(*std::move(status));
     }
+    std::erase_if(plan, [](const api::Placement::Group& part) { return part.vms().empty(); });
     VmNames refused;
     for (const api::Placement::Group& part : plan) {
       ASSIGN_OR_RETURN(const Migration answer,
@@ -340,9 +358,12 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
                    source.survey({request.vms().begin(), request.vms().end()}));
   ASSIGN_OR_RETURN(const RuleMap rules, order.ignore_rules ? RuleMap() : read_rule_map(client));
   const VmNames vms = names_in(group);
-  if (!vms.empty() && why_held(bindings_among(rules.on(order.source), vms)).empty())
-    return Placer(client, order, group, rules).run();
-  PlacedDrain drain;  // The destination makes no difference.
+  PlacedDrain drain;
+  if (!vms.empty() && why_held(bindings_among(rules.on(order.source), vms)).empty()) {
+    ASSIGN_OR_RETURN(drain, Placer(client, order, group, rules).run());
+    if (!drain.migrations.empty()) return drain;  // Otherwise all have gone meanwhile.
+  }
+  // The destination makes no difference.
   ASSIGN_OR_RETURN(drain.migrations.emplace_back(), offer_drain(client, order, ""));
   return drain;
 }

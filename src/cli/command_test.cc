@@ -69,6 +69,11 @@ TEST_F(CommandTest, TurnsMigrationFlagsIntoOptions) {
                           {"resume_within_ms", 120'000}}));
 }
 
+TEST_F(CommandTest, TakesTheDefaultBandwidthByItsName) {
+  ASSERT_EQ(run({"move", "-ojson", "--bandwidth", "unlimited"}), 0);
+  EXPECT_EQ(json()["bandwidth_bits_per_s"], 0);
+}
+
 TEST_F(CommandTest, ReportsBadUsageAsOneJsonValue) {
   EXPECT_EQ(run({"move", "--bandwidth", "fast", "-o", "json"}), 2);
   EXPECT_THAT(error_text(), HasSubstr("500mbit"));

@@ -128,17 +128,7 @@ void add_set(Program& program, CLI::App& group) {
                                   "caravan migration set m-5c01d2e3f4a5 --bandwidth 200mbit");
   SetFlags& flags = program.on<SetFlags>(command, set);
   add_name(command, "id", "migration", flags.id, kIdHelp)->required();
-  const auto store = [&flags](const std::string& text) {
-    const Result<uint64_t> rate = text == "unlimited" ? 0 : parse_bits_per_s(text);
-    reject_unless_ok("--bandwidth", rate.status());
-    if (*rate == 0 && text != "unlimited")
-      reject_unless_ok("--bandwidth", invalid("to send nothing, use `caravan migration pause`"));
-    flags.bandwidth_bits_per_s = *rate;
-  };
-  command
-      .add_option_function<std::string>("--bandwidth", store,
-                                        "Send no faster than this, such as 500mbit, or unlimited")
-      ->type_name("RATE");
+  add_bandwidth_flag(command, [&flags](uint64_t rate) { flags.bandwidth_bits_per_s = rate; });
   add_max_stall_flag(command, [&flags](uint64_t us) { flags.max_stall_us = us; });
 }
 

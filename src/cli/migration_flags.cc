@@ -47,8 +47,22 @@ void add_bandwidth_flag(CLI::App& command, const std::function<void(uint64_t)>& 
   // (journal/figures.md), but what others gain was not measured. It is off because it slows the
   // copy: half the link took 2.0 times the floor (journal/figures.md). Turn it on if the link is
   // shared or metered.
-  add_amount(command, "--bandwidth", "RATE", parse_bits_per_s, set,
-             "Send no faster than this, such as 500mbit");
+  const auto store = [set](const std::string& text) {
+    if (text == "unlimited") return set(0);
+    const Result<uint64_t> rate = parse_bits_per_s(text);
+    reject_unless_ok("--bandwidth", rate.status());
+    if (*rate == 0) {
+      reject_unless_ok("--bandwidth",
+                       invalid("it must be more than {}, or unlimited; to send nothing, use "
+                               "`caravan migration pause`",
+                               text));
+    }
+    set(*rate);
+  };
+  command
+      .add_option_function<std::string>("--bandwidth", store,
+                                        "Send no faster than this, such as 500mbit, or unlimited")
+      ->type_name("RATE");
 }
 
 void add_max_stall_flag(CLI::App& command, const std::function<void(uint64_t)>& store_us) {

@@ -232,11 +232,12 @@ Status write_out(std::string_view bytes) {
 }
 
 template <auto kDownload>
-Result<Report> download(const Client& client, const std::string& name) {
+Result<Report> download(const Client& client, const std::string& name, bool wants_json) {
   if (::isatty(STDOUT_FILENO) != 0) {
     return invalid("this writes raw bytes, and not to a terminal: send them to a file or a pipe");
   }
   ASSIGN_OR_RETURN(const AgentClient owner, owner_of(client, name));
+  if (wants_json) return invalid("this writes raw bytes, which are not JSON: leave out `-o json`");
   RETURN_IF_ERROR((owner.*kDownload)(name, write_out));
   return Report{};
 }
@@ -335,12 +336,16 @@ void add_vm_commands(Program& program) {
           "Go by what the agents last published, however few they are")
       ->excludes(live);
 
-  const auto add = [&]<typename Flags>(const char* name,
-                                       Result<Report> (*action)(const Client&, const Flags&),
-                                       const char* summary, const char* example) {
+  const auto add = [&]<typename Flags, typename... WantsJson>(
+                       const char* name,
+                       Result<Report> (*action)(const Client&, const Flags&, WantsJson...),
+                       const char* summary, const char* example) {
     CLI::App& command =
         add_command(group, name, summary, fmt::format("caravan vm {} {}", name, example));
-    add_name(command, "vm", "VM", program.on<Flags>(command, action), "")->required();
+    const auto act = [&program, action](const Client& client, const Flags& flags) {
+      return action(client, flags, WantsJson{program.wants_json()}...);
+    };
+    add_name(command, "vm", "VM", program.on<Flags>(command, act), "")->required();
   };
   add("show", show, "Show one VM", "web-0");
   add("pause", pause, "Stop VMs where they are", "web-0 web-1");

@@ -8,7 +8,7 @@ import grpc
 import pytest
 from harness import ROOT, wait_until, apply_herd
 from harness.cli import FAILED
-from harness.intruder import API_CALLS, api_channel, encoded
+from harness.intruder import API_CALLS, api_channel, decoded, encoded
 
 
 def run_example(cluster, destination):
@@ -36,6 +36,26 @@ def test_the_example_drains_a_host(cluster, herd):
         done = run_example(cluster, "b")
         assert done.returncode == 0 and f"{vms} VMs from a to b" in done.stdout, done.stderr
     assert cluster.placement() == {("b", "running")}
+
+
+def test_the_drain_of_an_empty_host_keeps_to_its_provisos(cluster):
+    host = cluster.add_host("a")
+    with api_channel(cluster, "a", "operator") as channel:
+        start = channel.unary_unary("/caravan.api.Agent/StartMigration")
+        for value, end, state in (("x", "REFUSED", "ready"), ("", "COMMITTED", "cordoned")):
+            text = f'drain: true provisos {{ key: "edition" value: "{value}" }}'
+            answer = start(encoded("api.StartMigrationRequest", text), timeout=30)
+            assert f"state: {end}" in decoded("api.Migration", answer)
+            assert host.show()["state"] == state
+
+
+def test_an_order_with_uids_and_no_names_is_refused(cluster):
+    cluster.add_host("a")
+    order = encoded("api.VmOrder", 'uids { key: "web-0" value: 1 }')
+    with api_channel(cluster, "a", "operator") as channel:
+        for call in ("PauseVms", "ResumeVms", "UndoOrder", "DeleteVms"):
+            with pytest.raises(grpc.RpcError, match="(?s)INVALID_ARGUMENT.*names no VM"):
+                channel.unary_unary(f"/caravan.api.Agent/{call}")(order, timeout=30)
 
 
 def test_a_host_checks_its_cordon_for_a_caller_that_cannot(cluster):

@@ -7,7 +7,7 @@ import subprocess
 from hashlib import sha1
 
 import pytest
-from harness import DONE, FAILED, MIB, PAGE, GuestClient, wait_until
+from harness import BAD_INPUT, DONE, FAILED, MIB, PAGE, GuestClient, wait_until
 from harness.daemon import process_state
 
 # Larger than the buffers between the agent and a reader.
@@ -124,3 +124,11 @@ def test_a_dump_gives_way_before_a_migration_that_began_after_it(cluster):
         assert cluster.outcome(id)["state"] == "committed"
         dump.communicate()
     assert dump.returncode == FAILED
+
+
+def test_raw_bytes_are_not_passed_off_as_json(cluster):
+    cluster.add_host("a")
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    cluster.cli("vm", "create", "x", "--host", "a", "--template", "t")
+    for verb in ("dump", "pagemap"):
+        assert "raw bytes" in str(cluster.cli("vm", verb, "x", expect=BAD_INPUT)["error"])

@@ -36,9 +36,15 @@ Status namesake(const Host& host, const std::string& name) {
                host.name());
 }
 
+Status check_has_names(const api::VmOrder& order) {
+  if (!order.names().empty() || order.uids().empty()) return ok();
+  return invalid("the order names no VM: `uids` only says which VMs are meant by its `names`");
+}
+
 // Each once.
 Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrder& order)
     REQUIRES(host_lock) {
+  RETURN_IF_ERROR(check_has_names(order));
   std::vector<std::shared_ptr<Vm>> vms;
   for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
     ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
@@ -54,6 +60,7 @@ struct Doomed {
 
 Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
                            const std::vector<records::Vm>& owned) REQUIRES(host_lock) {
+  RETURN_IF_ERROR(check_has_names(order));
   Doomed doomed;
   for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
     const auto recorded = std::ranges::find(owned, name, &records::Vm::name);

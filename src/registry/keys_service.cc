@@ -6,6 +6,7 @@
 #include "proto/store.grpc.pb.h"
 #include "registry/format.h"
 #include "registry/keys.h"
+#include "registry/old_rolls.h"
 #include "registry/old_signatures.h"
 #include "registry/store_wire.h"
 #include "security/grpc_security.h"
@@ -134,7 +135,10 @@ class KeysService final : public store::Keys::Service {
       return server_.admit_without_etcd().status();
     }));
 
-    const auto check = [&](Store& old) { return drop_unsigned_orders(old, security).status(); };
+    const auto check = [&](Store& old) {
+      RETURN_IF_ERROR(drop_unsigned_orders(old, security).status());
+      return note_abandoned_hooks(old);
+    };
     ASSIGN_OR_RETURN(const caravan::Upgrade done, upgrade_format(store_, check));
     reply.set_needed(done.needed);
     for (const std::string& key : done.dropped) reply.add_dropped(key);

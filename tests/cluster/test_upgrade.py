@@ -337,3 +337,29 @@ def test_a_roll_that_has_put_vms_together_parts_them_afterwards(cluster, fleet, 
     assert ended["state"] == "done" and not any(host["lodgers"] for host in ended["hosts"])
     assert fleet.groups() == {frozenset(lodgers[:1]), frozenset(lodgers[1:]), others}
     assert sorted(fleet.hooked()) == ["oslo0", "oslo1"]
+
+
+@pytest.mark.parametrize("restored", [False, True], ids=["cancelled", "dropped-by-a-restore"])
+def test_no_hook_begins_beside_one_that_the_release_left_running(cluster, fleet, restored):
+    fleet.add_site("oslo", full=0, spares=1)
+    fleet.hold("oslo0")
+    runner = fleet.start("roll", "--exec", fleet.hook)
+    wait_until(fleet.hooked, "the first hook")
+    snapshot = cluster.directory / "snapshot"
+    etcdctl_of_bare(cluster, "snapshot", "save", snapshot)
+    runner.kill()
+    cluster.cli("fleet", "cancel")
+    upgrade(cluster, cluster.hosts["oslo0"])
+    cluster.await_recovery()
+    if restored:
+        for member in cluster.etcd:
+            member.kill()
+            member.take_snapshot_back(snapshot)
+        upgrade(cluster)
+        cluster.await_recovery()
+    roll = ("fleet", "roll", "--no-restart", "--exec", "true")
+    cluster.cli(*roll, expect=FAILED)
+    assert fleet.steps() == {"oslo0": "interrupted"}
+    cluster.cli("fleet", "cancel")
+    cluster.cli("host", "uncordon", "oslo0")
+    assert cluster.cli(*roll)["state"] == "done"

@@ -66,6 +66,35 @@ def test_an_empty_mount_point_is_not_believed_after_a_restore(cluster, host):
     assert cluster.cli("drain", "a", expect=FAILED)["unsaved_templates"] == ["web"]
 
 
+def test_nor_if_a_template_of_that_name_was_deleted_before_the_disk_was_mounted(cluster, host):
+    folder, bare = host.state_dir / "templates", host.directory / "bare"
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    power_off(host)
+    folder.rename(bare)
+    host.start()
+    cluster.cli("template", "create", "web", "--host", "a", "--size", "1MiB")
+    snapshot = cluster.snapshot()
+    power_off(host)
+    folder.rename(host.directory / "disk")
+    bare.rename(folder)
+    cluster.restore(snapshot)
+    host.start()
+    cluster.await_recovery()
+    assert cluster.cli("drain", "a", expect=FAILED)["unsaved_templates"] == ["web"]
+
+
+def test_a_restore_brings_back_none_of_many_templates_that_were_deleted(cluster, host):
+    names = [f"{'nightly' * 8}-{night}" for night in range(50)]  # Over 4 KiB of attributes.
+    for name in names:
+        cluster.cli("template", "create", name, "--host", "a", "--size", "64KiB")
+    snapshot = cluster.snapshot()
+    cluster.cli("template", "prune", "--force")
+    cluster.restore(snapshot)
+    cluster.await_recovery()
+    wait_until(lambda: not cluster.cli("template", "list"), "the host to report its deletions")
+    assert cluster.cli("drain", "a")["source_empty"]
+
+
 def test_a_wiped_hosts_drain_says_how_to_give_up_what_may_be_a_last_copy(cluster, host):
     power_off(host)
     file_of(host).unlink()

@@ -1,7 +1,6 @@
 #include "agent/daemon/native_folder.h"
 
 #include <fcntl.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,7 +19,9 @@ constexpr const char* kDraft = "~draft";
 // A sync shows no progress until it ends, so each has only this much to write.
 constexpr uint64_t kSliceBytes = 4 << 20;
 
-std::string removal_mark(const std::string& what) { return "user.caravan.removed." + what; }
+// Beside the folder, so that a disk which is mounted on that neither hides a note nor takes it
+// away.
+fs::path notes_of_removals(const fs::path& folder) { return folder.string() + ".removed"; }
 
 Result<std::vector<std::string>> files_in(const fs::path& folder) {
   std::vector<std::string> files;
@@ -213,16 +214,23 @@ Status NativeFolder::remove(const std::string& file) {
   return sync_folder(path_);
 }
 
-void NativeFolder::note_removed(const std::string& what, bool removed) {
-  if (removed) {
-    ::setxattr(path_.c_str(), removal_mark(what).c_str(), "", 0, 0);
-  } else {
-    ::removexattr(path_.c_str(), removal_mark(what).c_str());
-  }
+void NativeFolder::note_removed(const std::string& what) {
+  const Call call(*this, what);
+  const fs::path notes = notes_of_removals(path_);
+  if (!make_folder(notes).ok() || !open_file(notes / what, O_WRONLY | O_CREAT).ok()) return;
+  for (const fs::path& each : {notes, notes.parent_path()}) sync_folder(each).IgnoreError();
+}
+
+Status NativeFolder::forget_removal(const std::string& what) {
+  const Call call(*this, what);
+  if (!was_removed(what)) return ok();
+  const fs::path note = notes_of_removals(path_) / what;
+  if (::unlink(note.c_str()) != 0) return os_error("cannot remove {}", note.string());
+  return sync_folder(note.parent_path());
 }
 
 bool NativeFolder::was_removed(const std::string& what) {
-  return ::getxattr(path_.c_str(), removal_mark(what).c_str(), nullptr, 0) >= 0;
+  return ::access((notes_of_removals(path_) / what).c_str(), F_OK) == 0;
 }
 
 }  // namespace caravan

@@ -24,7 +24,8 @@ class NativeFolder final : public Folder {
   Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& file) override;
-  void note_removed(const std::string& what, bool removed) override;
+  void note_removed(const std::string& what) override;
+  Status forget_removal(const std::string& what) override;
   bool was_removed(const std::string& what) override;
   std::vector<std::string> hung() const override;
 

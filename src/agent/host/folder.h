@@ -38,9 +38,9 @@ class Folder {
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // One that is not there will do.
   virtual Status remove(const std::string& file) = 0;
-  // The folder remembers, if it can, what was removed from it on purpose. A mount point whose disk
-  // is away does not. The next change makes the note durable.
-  virtual void note_removed(const std::string& /*what*/, bool /*removed*/) {}
+  // What was removed on purpose is remembered, if it can be, whatever is mounted on the folder.
+  virtual void note_removed(const std::string& /*what*/) {}
+  virtual Status forget_removal(const std::string& /*what*/) { return ok(); }
   virtual bool was_removed(const std::string& /*what*/) { return true; }
   // The files whose calls have stood still for longer than on any working disk. It never blocks.
   virtual std::vector<std::string> hung() const { return {}; }

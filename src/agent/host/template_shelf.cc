@@ -159,7 +159,11 @@ std::vector<api::Template> TemplateShelf::describe_idle_files(bool conflicted) c
 
 // A label does not show that a file is sound, so one that has failed stays so until it is read.
 void TemplateShelf::take_up(const std::vector<std::string>& names) {
-  const auto found = without_lock(host_, [&] { return find_template_files(folder_, names); });
+  const auto found = without_lock(host_, [&] {
+    std::vector<TemplateFile> files = find_template_files(folder_, names);
+    if (!files.empty()) folder_.forget_removal(name_).IgnoreError();
+    return files;
+  });
   taken_up_ = names;
   std::erase_if(files_, [&](const auto& each) {
     const auto is_it = [&](const TemplateFile& file) { return file.label.digest() == each.first; };
@@ -188,8 +192,8 @@ void TemplateShelf::expect(const records::Template& copy) {
 }
 
 Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames) {
-  ASSIGN_OR_RETURN(const TemplateFile file, without_lock(host_, [&] {
-                     folder_.note_removed(name_, false);
+  ASSIGN_OR_RETURN(const TemplateFile file, without_lock(host_, [&]() -> Result<TemplateFile> {
+                     RETURN_IF_ERROR(folder_.forget_removal(name_));
                      return write_template_file(folder_, label, host_.store().arena(), frames);
                    }));
   const TemplateFile before = std::exchange(files_[label.digest()], file);
@@ -242,9 +246,9 @@ Status TemplateShelf::remove(const std::string& digest) {
   if (files_.contains(digest)) {
     const std::string file = files_.at(digest).name;
     RETURN_IF_ERROR(without_lock(host_, [&, last = files_.size() == 1] {
-      folder_.note_removed(name_, last);
+      if (last) folder_.note_removed(name_);
       Status removed = folder_.remove(file);
-      if (!removed.ok()) folder_.note_removed(name_, false);
+      if (!removed.ok()) folder_.forget_removal(name_).IgnoreError();
       return removed;
     }));
     files_.erase(digest);

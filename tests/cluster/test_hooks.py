@@ -1,5 +1,8 @@
 """A roll never guesses whether its hook reboots the host, and waits for no hook for ever."""
 
+import subprocess
+import time
+
 from harness.cli import FAILED
 from harness.daemon import process_state, wait_until
 
@@ -60,3 +63,17 @@ def test_a_script_that_the_hook_runs_has_time_to_tidy_up(cluster, fleet):
     flags = ("--no-restart", "--hook-timeout", "3s")
     roll = cluster.cli("fleet", "roll", "--exec", f"sh {script}; true", *flags, expect=FAILED)
     assert roll["hosts"][0]["hook_output"] == ["tidied"]
+
+
+def test_a_hook_is_stopped_in_time_although_its_log_is_read_slowly(cluster):
+    cluster.add_host("a")
+    ended = cluster.directory / "ended"
+    hook = f"yes {'x' * 999} | head -c 40000000; sleep 5; touch {ended}"
+    roll = ("fleet", "roll", "--no-restart", "--hook-timeout", "2s", "--exec", hook)
+    streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
+    command = cluster.cli.command(*roll)
+    with subprocess.Popen(command, env=cluster.cli.environment, **streams) as runner:
+        while runner.stderr.read(100_000):
+            time.sleep(0.025)
+    assert runner.returncode == FAILED and not ended.exists()
+    assert cluster.cli("fleet", "status")["hosts"][0]["step"] == "interrupted"

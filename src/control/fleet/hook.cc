@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "base/notifier.h"
 #include "base/process.h"
 #include "base/random.h"
 #include "base/socket.h"
@@ -27,6 +28,7 @@ namespace {
 constexpr size_t kLinesKept = 10;
 constexpr size_t kLineBytesKept = 300;
 constexpr size_t kChunkBytes = 4096;
+constexpr Duration kLookInterval = 100ms;
 
 using LineSink = std::function<void(const std::string&)>;
 
@@ -66,25 +68,23 @@ class Tail {
 using Limit = std::function<Duration()>;
 
 // False if the process has not ended within `patience`.
-bool follow(Tail& tail, pid_t child, const Limit& patience) {
-  constexpr Duration kLookInterval = 100ms;
+bool await_end(pid_t child, const Limit& patience) {
   const auto has_ended = [&] {
     const Result<Fd> process = watch_process(child);
     return wait_for(process.ok() ? process->get() : -1, POLLIN, kLookInterval);
   };
-  for (const Instant began = Clock::now(); !has_ended(); tail.catch_up()) {
+  for (const Instant began = Clock::now(); !has_ended();) {
     if (Clock::now() - began >= patience()) return false;
   }
   return true;
 }
 
-void stop(Tail& tail, HookProcesses processes) {
+void stop(HookProcesses processes) {
   const Instant deadline = Clock::now() + 10s;
   processes.look();
   processes.send(SIGTERM);
   // One that waits for a disk, or is another user's, may outlast even SIGKILL.
   for (int kills = 0; kills < 10 && processes.look(); std::this_thread::sleep_for(100ms)) {
-    tail.catch_up();
     if (Clock::now() < deadline) continue;
     processes.send(SIGKILL);
     ++kills;
@@ -105,23 +105,30 @@ Status run_and_follow(const std::vector<std::string>& command, const std::string
   ASSIGN_OR_RETURN(
       const pid_t relay,
       spawn({"cat"}, {.descriptors = {reading.get(), output.get(), kNull}, .apart = true}));
+  // A slow reader holds this thread up, and not the one that keeps the time.
+  Tail tail(output, on_line);
+  Notifier over;
+  std::jthread follower = own_thread([&] {
+    while (over.wait(kLookInterval)) tail.catch_up();
+  });
   const Result<pid_t> child =
       spawn(command, {.descriptors = {kNull, writing.get(), writing.get()}, .apart = true});
   writing = Fd();
 
-  Tail tail(output, on_line);
-  const bool overdue = child.ok() && !follow(tail, *child, limit);
-  if (overdue) stop(tail, {*child, mark});
+  const bool overdue = child.ok() && !await_end(*child, limit);
+  if (overdue) stop({*child, mark});
   if (overdue) start_thread([hook = *child] { wait_for_exit(hook); });  // It may never end.
   const int code = child.ok() && !overdue ? wait_for_exit(*child) : 0;
   // Something that the hook has left running may keep the pipe open.
   pollfd pipe{.fd = reading.get()};
   const Duration patience = ::poll(&pipe, 1, 0) > 0 ? Duration::max() : 1s;
-  if (follow(tail, relay, [&] { return patience; })) {
+  if (await_end(relay, [&] { return patience; })) {
     wait_for_exit(relay);
   } else {
     start_thread([relay] { wait_for_exit(relay); });
   }
+  over.close();
+  follower.join();
   tail.catch_up();
   tail.end_line();
   RETURN_IF_ERROR(child.status());

@@ -183,3 +183,15 @@ def test_a_refill_that_is_half_done_is_finished(cluster, fleet):
     wait_until(lambda: cluster.hosts[last].show()["vms"] == 1, "the VM")
     assert cluster.cli("fleet", "resume")["state"] == "done"
     assert fleet.groups() == groups
+
+
+def test_vms_that_an_operator_has_parted_after_an_aborted_drain_are_two_groups(cluster, fleet):
+    fleet.add_site("oslo", full=1, spares=1, memory=ROOMY)
+    id = cluster.begin("drain", "oslo0", "--to", "oslo1", "--bandwidth", "1mbit")
+    cluster.cli("migration", "cancel", id)
+    assert cluster.outcome(id)["state"] == "aborted"
+    cluster.cli("host", "uncordon", "oslo0")
+    cluster.cli("migrate", "oslo0-1", "oslo0-2", "--to", "oslo1")
+    wait_until(lambda: [h["vms"] for h in cluster.cli("host", "list")] == [1, 2], "the figures")
+    cluster.cli("fleet", "roll")
+    assert fleet.groups() == {group("oslo0", 0), group("oslo0", 1, 2)}

@@ -67,8 +67,13 @@ Status drop_forerunners(Registry& registry, const Records& brought, Records& fou
     const auto has_moved = [&](const records::Vm& vm, uint64_t times) {
       return before.contains({vm.name(), vm.uid(), vm.epoch() - times});
     };
+    const auto went_with_it = [&](const records::Vm& vm) {
+      return has_moved(vm, 1) &&
+             (std::ranges::count(entry.account.confirmed, vm.name()) > 0 ||
+              std::ranges::count(entry.record.status().committed_vms(), vm.name()) > 0);
+    };
     if (std::ranges::any_of(brought, [&](const records::Vm& vm) { return has_moved(vm, 0); }))
-      std::erase_if(found, [&](const records::Vm& vm) { return has_moved(vm, 1); });
+      std::erase_if(found, went_with_it);
   }
   return ok();
 }

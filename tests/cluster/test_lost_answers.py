@@ -180,3 +180,18 @@ def test_a_refusal_stands_though_its_source_could_not_record_it(cluster, closer,
         wait_until(lambda: etcdctl(cluster, "operator", "get", key).stdout, "the record to close")
         (status,) = cluster.cli("migration", "list")
         assert (status["state"], status["reason"]) == ("refused", refusal["reason"])
+
+
+def test_a_pause_touches_no_later_vm_of_the_same_name(cluster):
+    cluster.add_host("a")
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    cluster.cli(*CREATION)
+    with ThreadPoolExecutor() as pool, Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/[a-z-]*labels/")
+        said = pool.submit(cluster.cli.error, "vm", "pause", "x", "--etcd", gate.url)
+        gate.wait_until_closed()
+        cluster.cli("vm", "delete", "x")
+        cluster.cli(*CREATION)
+        gate.open()
+        assert "not the one that this was meant for" in said.result()
+    assert cluster.placement() == {("a", "running")}

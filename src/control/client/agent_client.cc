@@ -421,9 +421,12 @@ Result<AgentClient::Vms> AgentClient::resume_vms(const Names& names) const {
   return set_paused(names, false, 0);
 }
 
-Result<AgentClient::Vms> AgentClient::set_paused(const Names& names, bool paused,
-                                                 uint64_t id) const {
-  const api::VmOrder request = to_order(names, id);
+Result<AgentClient::Vms> AgentClient::set_paused(const Names& names, bool paused, uint64_t id,
+                                                 const Uids& meant) const {
+  api::VmOrder request = to_order(names, id);
+  for (const auto& [name, uid] : meant) {
+    if (uid != 0) (*request.mutable_uids())[name] = uid;
+  }
   return to_vms(paused ? order(&Stub::PauseVms, request) : order(&Stub::ResumeVms, request));
 }
 

@@ -83,7 +83,8 @@ class AgentClient {
   Result<Vms> pause_vms(const Names& names) const;
   Result<Vms> resume_vms(const Names& names) const;
   // Either of those, as an order that can be undone by its `id`.
-  Result<Vms> set_paused(const Names& names, bool paused, uint64_t id) const;
+  Result<Vms> set_paused(const Names& names, bool paused, uint64_t id,
+                         const Uids& meant = {}) const;
   Status undo_order(const Names& names, uint64_t id) const;
   Status check_deletion(const Names& names) const;
   Status delete_vms(const Uids& vms, bool if_present = false) const;

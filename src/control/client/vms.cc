@@ -123,9 +123,19 @@ Status check_in_reach(const api::Vm& vm) {
                vm.state() == api::Vm::LOST ? "lost" : "in an unknown state", vm.note(), vm.host());
 }
 
+Uids uids_of(const Names& names, const std::vector<Sighting>& sightings) {
+  Uids uids;
+  for (const Sighting& each : sightings) {
+    if (std::ranges::count(names, each.record.name()) > 0)
+      uids[each.record.name()] = each.record.uid();
+  }
+  return uids;
+}
+
 // Nothing is changed until every host has agreed. One may still fail after that.
 Result<Vms> set_paused(const Client& client, const Names& names, bool paused) {
-  ASSIGN_OR_RETURN(const Vms before, show_vms(client, names));
+  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_up(client, names));
+  ASSIGN_OR_RETURN(const Vms before, to_vms(client, sightings));
   NamesByHost by_host;
   for (const api::Vm& vm : before) {
     RETURN_IF_ERROR(check_in_reach(vm));
@@ -134,7 +144,9 @@ Result<Vms> set_paused(const Client& client, const Names& names, bool paused) {
   ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
   if (orders.size() > 1) RETURN_IF_ERROR(check_willing(orders));
   const uint64_t id = fresh_seed() | 1;
-  const std::vector<Result<Vms>> answers = order_all(orders, &AgentClient::set_paused, paused, id);
+  const std::vector<Result<Vms>> answers = map_in_parallel(orders, [&](const auto& order) {
+    return order.first.set_paused(order.second, paused, id, uids_of(order.second, sightings));
+  });
   Vms after;
   for (const Result<Vms>& answer : answers) {
     if (!answer.ok()) return take_back(id, paused, before, orders, answers);
@@ -155,15 +167,6 @@ std::vector<Deed> deletions_of(const std::vector<records::Vm>& vms) {
   for (const auto& [host, names] : by_host)
     deeds.push_back({"delete", "VMs " + absl::StrJoin(names, ","), "", {host}});
   return deeds;
-}
-
-Uids uids_of(const Names& names, const std::vector<Sighting>& sightings) {
-  Uids uids;
-  for (const Sighting& each : sightings) {
-    if (std::ranges::count(names, each.record.name()) > 0)
-      uids[each.record.name()] = each.record.uid();
-  }
-  return uids;
 }
 
 // Each host that is told ends its VMs now, and records the event. The rest end them when they find

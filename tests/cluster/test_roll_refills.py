@@ -146,13 +146,14 @@ def test_a_refill_that_leaves_vms_in_quarantine_fails_its_host(cluster, fleet):
     assert f"migration {cluster.cli('migration', 'list')[-1]['id']}" in runner.log()
 
 
-def test_a_refill_whose_source_reboots_names_the_vms_that_it_loses(cluster, fleet):
+def kill_the_source_of_a_refill(cluster, fleet, *flags):
+    """Gives the runner, the source, and the name of the host that was being refilled."""
     for name in "ab":
         cluster.add_host(name, prefix=("env", "CARAVAN_FAULT_POINTS=."))
         cluster.cli("template", "create", "web", "--host", name, "--size", "1MiB")
         cluster.cli("vm", "create", f"of-{name}", "--host", name, "--template", "web")
     held = {name: fleet.hold(name) for name in "ab"}
-    runner = fleet.roll("--retries", 10)
+    runner = fleet.roll(*flags)
     (first,) = wait_until(fleet.hooked, "the first hook")
     held.pop(first).unlink()
     (last,) = wait_until(lambda: fleet.hooked()[1:], "the second hook")
@@ -161,10 +162,24 @@ def test_a_refill_whose_source_reboots_names_the_vms_that_it_loses(cluster, flee
     held[last].unlink()
     reached()
     source.kill()
+    return runner, source, last
+
+
+def test_a_refill_whose_source_reboots_names_the_vms_that_it_loses(cluster, fleet):
+    runner, source, last = kill_the_source_of_a_refill(cluster, fleet, "--retries", 10)
     source.start()
     wait_until(lambda: not runner.running(), "the roll to end")
     assert (runner.exit_code(), fleet.steps()[last]) == (FAILED, "failed")
-    assert f"were lost on {first}: of-" in runner.log()
+    assert f"were lost on {source.name}: of-" in runner.log()
+
+
+def test_and_its_host_fails_if_the_source_stays_away_for_all_retries(cluster, fleet):
+    flags = ("--retries", 2, "--backoff", "1s", "--resume-within", "1s")
+    runner, source, last = kill_the_source_of_a_refill(cluster, fleet, *flags)
+    wait_until(lambda: not runner.running(), "the roll to end")
+    source.start()
+    cluster.cli("fleet", "resume", expect=FAILED)
+    assert fleet.steps()[last] == "failed"
 
 
 def test_a_refill_that_is_half_done_is_finished(cluster, fleet):

@@ -216,9 +216,11 @@ Status HostTask::drain() const {
 Status HostTask::refill() const {
   for (uint32_t failures = 0;; ++failures) {
     Status result = take_in();
-    if (result.ok() || absl::IsCancelled(result) || may_have_harmed_vms(result) ||
-        failures >= options().retries())
+    if (result.ok() || absl::IsCancelled(result) || may_have_harmed_vms(result)) return result;
+    if (failures >= options().retries()) {
+      RETURN_IF_ERROR(moves.check_accounted_for());  // No later attempt will look.
       return result;
+    }
     const Instant retry = Clock::now() + backoff_ms(options(), failures) * 1ms;
     for (Poll poll; Clock::now() < retry; poll.pause()) {
       if (directive != Directive::kGoOn) return result;

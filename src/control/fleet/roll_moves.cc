@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "control/client/migrations.h"
 #include "control/client/sightings.h"
+#include "control/client/unsettled.h"
 #include "control/fleet/polling.h"
 #include "migration/protocol/timing.h"
 
@@ -52,25 +53,36 @@ Status RollMoves::finish_earlier(const api::MigrationOptions& options) {
 // keeps the migration, and looks again.
 Status RollMoves::account_for(const Migration& status) {
   Status safe = check_ended_safely(status);
-  bool known = true;
+  std::vector<std::string> unknown;
   if (safe.ok() && status.state() == Migration::ABORTED) {
     const auto sightings = look_for_names(client_, {status.vms().begin(), status.vms().end()});
-    known = sightings.ok();
+    if (!sightings.ok()) unknown.assign(status.vms().begin(), status.vms().end());
     std::vector<std::string> lost;
     for (const Sighting& each : sightings.value_or(std::vector<Sighting>())) {
       if (each.vm.host() != status.source()) continue;
       if (each.vm.state() == api::Vm::LOST) lost.push_back(each.vm.name());
-      if (each.vm.state() == api::Vm::UNKNOWN) known = false;
+      if (each.vm.state() == api::Vm::UNKNOWN) unknown.push_back(each.vm.name());
     }
     if (!lost.empty()) {
-      known = true;
+      unknown.clear();
       safe = error(Code::kDataLoss, "VMs of migration {} were lost on {}: {}", status.id(),
                    status.source(), fmt::join(lost, ", "));
     }
   }
   const MutexLock lock(mutex_);
-  if (status.id() == id_) accounted_for_ = known;
+  if (status.id() != id_) return safe;
+  accounted_for_ = unknown.empty();
+  unknown_vms_ = std::move(unknown);
   return safe;
+}
+
+Status RollMoves::check_accounted_for() const {
+  const MutexLock lock(mutex_);
+  if (accounted_for_ || unknown_vms_.empty()) return ok();
+  return unsettled(source_,
+                   fmt::format("migration {0} has aborted, and it is not known whether {1} "
+                               "still has its VMs; see `caravan vm list --host {1}`: {2}",
+                               id_, source_, fmt::join(unknown_vms_, ", ")));
 }
 
 Status RollMoves::carry_out(const std::string& source, const api::MigrationOptions& options,

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/mutex.h"
 #include "base/notifier.h"
@@ -37,6 +38,8 @@ class RollMoves {
   // Sees to its end the migration that an earlier attempt or runner has left, if there is one. It
   // gives the errors of `check_ended_safely`, and DATA_LOSS if its source has lost VMs of it.
   Status finish_earlier(const api::MigrationOptions& options);
+  // An error that `is_unsettled` if the latest look left the fate of such VMs open.
+  Status check_accounted_for() const;
   // OK if the migration that `start` makes has committed, and ABORTED if it has aborted. `start`
   // must pass its argument on, and may be refused any number of times first.
   Status carry_out(const std::string& source, const api::MigrationOptions& options,
@@ -79,6 +82,7 @@ class RollMoves {
   std::string source_ GUARDED_BY(mutex_);
   bool ended_ GUARDED_BY(mutex_);
   bool accounted_for_ GUARDED_BY(mutex_);
+  std::vector<std::string> unknown_vms_ GUARDED_BY(mutex_);
   std::string stored_id_ GUARDED_BY(mutex_);
   std::string waits_for_ GUARDED_BY(mutex_);
 };

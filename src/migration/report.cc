@@ -265,10 +265,13 @@ Migration Report::status() const {
   exporter_.describe(status);
   if (status.state() == Migration::SUSPENDED) {
     status.set_waits_for(obstacle());
-    // These were last measured while it was sending.
+    if (!waits_for_etcd()) status.clear_vms_throttled();
+  }
+  // These were last measured while it was sending.
+  if (status.state() == Migration::SUSPENDED || status.state() == Migration::UNCONFIRMED ||
+      status.in_doubt()) {
     status.clear_rate_bytes_per_s();
     status.clear_dirty_bytes_per_s();
-    if (!waits_for_etcd()) status.clear_vms_throttled();
   }
   describe_guests(status);
   describe_stalls(status);

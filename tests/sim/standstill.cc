@@ -113,12 +113,14 @@ void Standstill::patrol() {
   for (const Move& move : world_.oracle.moves()) {
     // An agent that takes over has the deadlines of P4.
     if (move.ending || move.started_by->process().dead) continue;
-    // A restore has ended it with a quarantine, and only its report waits for the recovery.
-    if (world_.etcd.restored() && awaits_operator(move.outbounds().at(0)->status()) &&
-        !world_.etcd.truth().migration(move.id).ok())
-      continue;
     Watch& watch = watches_[move.id];
     watch.guests.resize(move.members.size(), {.ran_at = patrolled_at_});
+    // A restore has ended it with a quarantine, and only its report waits for the recovery.
+    if (world_.etcd.restored() && awaits_operator(move.outbounds().at(0)->status()) &&
+        !world_.etcd.truth().migration(move.id).ok()) {
+      watch_all_but_the_quarantined(move, watch);
+      continue;
+    }
     for (size_t i = 0; i < move.members.size(); ++i) {
       watch_steps(move, move.members[i], watch.guests[i]);
       const Duration stop = watch_gates(move, move.members[i], watch.guests[i]);
@@ -140,6 +142,16 @@ void Standstill::patrol() {
                                  format_duration(watch.reported_stop), watch.stopped_longest,
                                  format_duration(watch.longest_stop));
     }
+  }
+}
+
+void Standstill::watch_all_but_the_quarantined(const Move& move, Watch& watch) {
+  const api::Migration status = move.outbounds().at(0)->status();
+  for (size_t i = 0; i < move.members.size(); ++i) {
+    const Move::Member& member = move.members[i];
+    if (std::ranges::count(status.quarantined_vms(), member.life->spec.name) > 0)
+      watch.guests[i].ran_at = patrolled_at_;
+    watch_steps(move, member, watch.guests[i]);
   }
 }
 

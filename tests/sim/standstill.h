@@ -59,6 +59,7 @@ class Standstill final : Tap {
   void sent(const Crossing& crossing) override;
   void delivered(const Crossing& crossing) override;
   bool in_doubt(const Move& move, const Move::Member& member);
+  void watch_all_but_the_quarantined(const Move& move, Watch& watch);
   void watch_steps(const Move& move, const Move::Member& member, Guest& guest);
   Duration watch_gates(const Move& move, const Move::Member& member, Guest& guest) const;
   void watch_lows(const Move& move, Watch& watch, Duration passed);

@@ -17,6 +17,9 @@ class Output {
   virtual void redirect(Endpoint to, Span span) = 0;
   // If such a span has been set, it begins at once.
   virtual void redirect_now() = 0;
+  // The end of that span, or kNever if it has none.
+  virtual Instant redirects_until() const = 0;
+  virtual void prolong_redirect(Instant until) = 0;
   virtual void stop_redirecting() = 0;
   virtual bool redirected() const = 0;  // From `redirect` until it is told to stop.
 };

@@ -354,21 +354,6 @@ void Source::carry_out(ApplyCheckpoint apply) {
 void Source::carry_out(Redirect redirect) {
   const Endpoint there = address_in(there_.guests(static_cast<int>(raw(redirect.guest))));
   group()[redirect.guest]->output().redirect(there, {redirect.from, redirect.until});
-  redirects_until_[redirect.guest] = redirect.until;
-}
-
-Guests Source::redirects_lapsing() const {
-  Guests lapsing;
-  for (const auto& [guest, until] : redirects_until_) {
-    const Vm& vm = *group()[guest];
-    if (until < now() + kRedirectFor && vm.is<copy_state::Gone>() && vm.runnable())
-      lapsing.push_back(guest);
-  }
-  return lapsing;
-}
-
-void Source::renew_redirect(GuestIndex guest, Instant there_at) {
-  carry_out(Redirect{guest, kNever, there_at + kRedirectFor});
 }
 
 void Source::carry_out(NoteRound noted) {

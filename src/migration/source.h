@@ -49,11 +49,6 @@ class Source final : public Participant {
   // Puts in the process that executes a guest of the group, if that is not here.
   void locate(const Vm& vm, api::Vm& description) const;
 
-  // The guests that have moved, and whose old addresses would stop naming the new ones too soon.
-  protocol::Guests redirects_lapsing() const;
-  // One of those was still at its new address at that instant.
-  void renew_redirect(GuestIndex guest, Instant there_at);
-
   // For the operator. A paused migration recalls its guests and sends no pages, but keeps its link
   // and all that has landed. Guests that already have leave still commit.
   void pause(std::string by);
@@ -112,7 +107,6 @@ class Source final : public Participant {
   Forwarder forwarder_;
   Report report_;
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
-  std::map<GuestIndex, Instant> redirects_until_;
   wire::Handover handover_;     // Guests that pause together go in one message.
   wire::Ready there_;           // The guests' processes on the destination.
   wire::Pages returned_;        // Those of the last Returned.

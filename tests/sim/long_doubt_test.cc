@@ -20,10 +20,9 @@ class LongDoubt : public Stage {
     ASSERT_TRUE(live_on(destination, vms, 10s));
   }
 
-  api::Migration::State heal() {
+  void heal() {
     --etcd_cuts(source);
     cut_link(0);
-    return finish();
   }
 
   auto redirects_of(const std::string& vm) {
@@ -35,12 +34,43 @@ class LongDoubt : public Stage {
   const Names vms = make_guests(2, 0.5);
 };
 
+TEST_F(LongDoubt, ShowsNoRateOfSending) {
+  ASSERT_NO_FATAL_FAILURE(commit_after_nine_minutes());
+  ASSERT_TRUE(report().in_doubt());
+  EXPECT_EQ(report().rate_bytes_per_s(), 0);
+  heal();
+  finish();
+}
+
 TEST_F(LongDoubt, AnOldAddressRedirectsForAMinuteAfterIt) {
   ASSERT_NO_FATAL_FAILURE(commit_after_nine_minutes());
-  ASSERT_EQ(heal(), api::Migration::COMMITTED);
+  heal();
+  ASSERT_EQ(finish(), api::Migration::COMMITTED);
   EXPECT_EQ(redirects_of(vms[0]), 1);
   world.scheduler.sleep(1min);
   EXPECT_EQ(redirects_of(vms[1]), 1);
+}
+
+TEST_F(LongDoubt, AlsoIfItsAgentHasRestarted) {
+  ASSERT_NO_FATAL_FAILURE(commit_after_nine_minutes());
+  source.kill_agent();
+  source.restart();
+  heal();
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(copy(vms[0], source).is(Standing::kGone));
+  EXPECT_EQ(redirects_of(vms[0]), 1);
+}
+
+TEST_F(LongDoubt, OrIfEtcdIsAwayAgainAsTheSourceHearsOfIt) {
+  ASSERT_NO_FATAL_FAILURE(commit_after_nine_minutes());
+  heal();
+  ASSERT_TRUE(world.await([&] { return copy(vms[0], source).is(Standing::kGone); }, 10s, 10us));
+  ++etcd_cuts(source);
+  world.scheduler.sleep(20s);
+  ASSERT_EQ(redirects_of(vms[1]), 0);
+  --etcd_cuts(source);
+  world.scheduler.sleep(10s);
+  EXPECT_EQ(redirects_of(vms[0]), 1);
 }
 
 TEST_F(LongDoubt, ButNotToAnAddressThatMayHaveBecomeAnotherVms) {
@@ -49,6 +79,7 @@ TEST_F(LongDoubt, ButNotToAnAddressThatMayHaveBecomeAnotherVms) {
   world.kill(copy(vms[0], destination));
   world.scheduler.sleep(11min);
   heal();
+  finish();
   EXPECT_EQ(redirects_of(vms[0]), 0);
   EXPECT_EQ(redirects_of(vms[1]), 1);
 }

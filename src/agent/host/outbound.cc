@@ -55,6 +55,7 @@ Outbound::Outbound(Host& host, const MigrationEntry& entry)
       recovered_(true),
       record_(entry.record),
       driver_(host, id_) {
+  for (const auto& vm : copies_left_by(host, id_)) late_redirects_.watch(vm);
   settlement_.emplace(host, entry);
   report_recovery(entry, {});
 }
@@ -81,7 +82,11 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool 
   driver_.plug_in(link.value_or(nullptr), [this]() REQUIRES(host_lock) { pass_fault_point(); });
   driver_.relink_with([this, destination] { return dial_again(destination); });
   driver_.run_to_end(record_, [this] { attend(); });
-  renew_redirects();
+  {
+    const Locked locked(host_.lock);
+    for (const auto& vm : source_->group()) late_redirects_.watch(vm);
+  }
+  late_redirects_.renew();
   {
     const Locked locked(host_.lock);
     cordon_settled_ = true;
@@ -91,7 +96,7 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool 
     source_.reset();
     host_.drains.erase(id_);
   }
-  if (!options_.dry_run()) settle();
+  options_.dry_run() ? late_redirects_.finish() : settle();
 }
 
 Status Outbound::open(const HostEntry& destination, const Provisos& provisos) {
@@ -99,32 +104,6 @@ Status Outbound::open(const HostEntry& destination, const Provisos& provisos) {
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
   return options_.dry_run() ? ok() : host_.registry.open_migration(record_, provisos);
-}
-
-// The news of a commit does not say how old it is, so after a long doubt the address that a VM got
-// may have become another's. It has not while the VM is recorded there and not missed, since a host
-// needs the registry to give a port out again.
-void Outbound::renew_redirects() {
-  Locked locked(host_.lock);
-  const protocol::Guests lapsing = source_->redirects_lapsing();
-  const Instant asked_at = host_.lock.now();
-  locked.unlock();
-  if (lapsing.empty()) return;
-  std::vector<records::Vm> moved;
-  for (const GuestIndex guest : lapsing) {
-    moved.push_back(record_.vms(static_cast<int>(raw(guest))));
-    moved.back().set_host(record_.status().destination());
-    moved.back().set_epoch(moved.back().epoch() + 1);
-  }
-  const Result<HostRegistry::Located> located = host_.registry.locate_after_loss(moved);
-  if (!located.ok() || !located->complete) return;
-  locked.lock();
-  for (size_t i = 0; i < moved.size(); ++i) {
-    const auto now = std::ranges::find(located->vms, moved[i].uid(), &records::Vm::uid);
-    if (now != located->vms.end() && now->host() == moved[i].host() &&
-        now->epoch() == moved[i].epoch() && std::ranges::count(located->doubted, now->name()) == 0)
-      source_->renew_redirect(lapsing[i], asked_at);
-  }
 }
 
 // A link that is cut off is kept until there is a new one.
@@ -179,6 +158,7 @@ void Outbound::settle() {
   for (bool busy = true; !follow_settlement() || busy;) {
     record_ending();
     busy = settlement_->advance();
+    late_redirects_.renew();
     if (!busy && goes_by_registry()) host_.platform.sleep(kPollInterval);
   }
   const auto close = [&]() -> Status {
@@ -192,6 +172,7 @@ void Outbound::settle() {
     return host_.registry.close_migration(status(), /*overwrite=*/true);
   };
   driver_.insist(close).IgnoreError();
+  late_redirects_.finish();
   // Copies in quarantine outlast the record only if etcd has forgotten it.
   while (const int left = status().quarantined_vms_size()) {
     host_.platform.sleep(kPollInterval);

@@ -7,6 +7,7 @@
 
 #include "agent/host/driver.h"
 #include "agent/host/forgotten_migration.h"
+#include "agent/host/late_redirects.h"
 #include "agent/host/recovered_status.h"
 #include "agent/host/settlement.h"
 #include "agent/host/status_board.h"
@@ -52,7 +53,6 @@ class Outbound {
       REQUIRES(host_lock);
   void report_forgotten() REQUIRES(host_lock);
   void attend();
-  void renew_redirects();
   void check_refusal();
   Status close_rounds(uint32_t last);
 
@@ -88,6 +88,7 @@ class Outbound {
   // set before the settlement begins.
   std::optional<api::Migration> unheard_end_;
   ForgottenMigration forgotten_;
+  LateRedirects late_redirects_{host_, record_};
 
   StatusBoard board_;
 };

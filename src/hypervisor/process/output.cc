@@ -15,4 +15,14 @@ void ProcessOutput::redirect_now() {
   execution_.ring();
 }
 
+Instant ProcessOutput::redirects_until() const {
+  const Instant until = control_.moved_until;
+  return redirected() && until != Instant{} ? until : kNever;
+}
+
+void ProcessOutput::prolong_redirect(Instant until) {
+  control_.moved_until = until;
+  execution_.ring();
+}
+
 }  // namespace caravan

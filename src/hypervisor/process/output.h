@@ -15,6 +15,8 @@ class ProcessOutput final : public Output {
   Endpoint address() const override { return AgentArea::address_of(region_); }
   void redirect(Endpoint to, Span span) override;
   void redirect_now() override;
+  Instant redirects_until() const override;
+  void prolong_redirect(Instant until) override;
   void stop_redirecting() override { control_.moved_to = control_.may_move_to = 0; }
   bool redirected() const override { return control_.moved_to != 0 || control_.may_move_to != 0; }
 

@@ -149,7 +149,8 @@ void Standstill::watch_all_but_the_quarantined(const Move& move, Watch& watch) {
   const api::Migration status = move.outbounds().at(0)->status();
   for (size_t i = 0; i < move.members.size(); ++i) {
     const Move::Member& member = move.members[i];
-    if (std::ranges::count(status.quarantined_vms(), member.life->spec.name) > 0)
+    if (std::ranges::count(status.quarantined_vms(), member.life->spec.name) > 0 ||
+        member.life->latest_on(*move.source).metadata().quarantined)
       watch.guests[i].ran_at = patrolled_at_;
     watch_steps(move, member, watch.guests[i]);
   }

@@ -102,8 +102,11 @@ void Report::hear_waits(const wire::Header& header) {
 
 // A guest with leave may have moved, and be serving others while this request waits for the news.
 void Report::note_wait(GuestIndex guest, Instant since) {
+  const Instant now = source_.now();
   if (!given_leave_.contains(guest) || is<Recalling>(protocol_.loan(guest)))
-    stalls_.wait(guest, since, source_.now());
+    return stalls_.wait(guest, since, now);
+  Span& longest = waits_with_leave_.try_emplace(guest, Span{now, now}).first->second;
+  if (now - since > longest.until - longest.since) longest = {since, now};
 }
 
 void Report::follow(GuestIndex guest) {
@@ -116,6 +119,10 @@ void Report::follow(GuestIndex guest) {
     stalls_.hand_over(guest, lent->loan, source_.now());
     if (lent->has_leave) given_leave_.insert(guest);
     if (!lent->has_leave) given_leave_.erase(guest);
+  }
+  if (is<Recalling, Reconciling, Home, Ahead>(loan)) {
+    if (const auto wait = waits_with_leave_.extract(guest))
+      stalls_.wait(guest, wait.mapped().since, wait.mapped().until);
   }
   if ((at_end(loan) || is<Ahead>(loan)) && !source_.group()[guest]->metadata().quarantined)
     stalls_.settle(guest, source_.now());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -68,9 +69,10 @@ class Report {
   RateMeter reverse_rate_{1s};
   std::optional<std::string> paused_by_;
   std::optional<Instant> asking_etcd_since_;
-  std::optional<Instant> leave_stands_since_;  // With a link.
-  std::set<GuestIndex> given_leave_;           // In their latest loans.
-  bool any_silent_ = false;                    // On the destination.
+  std::optional<Instant> leave_stands_since_;    // With a link.
+  std::set<GuestIndex> given_leave_;             // In their latest loans.
+  std::map<GuestIndex, Span> waits_with_leave_;  // The longest, which counts if it comes home.
+  bool any_silent_ = false;                      // On the destination.
   std::optional<Instant> ended_at_;
 };
 

@@ -266,6 +266,24 @@ TEST_F(Stall, EndsAtHomeThoughAFrozenDestinationHeldAReply) {
   EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(400), testing::Lt(1000)));
 }
 
+TEST_F(Stall, IncludesAClientsWaitForAGuestThatIsTakenBack) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  cut_link(1);
+  const Time asked_at = world.scheduler.now();
+  ASSERT_TRUE(client(vms[0]).write(1, 2s));
+  const Duration waited = world.scheduler.now() - asked_at;
+  --etcd_cuts(destination);
+  cut_link(0);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_GT(waited, 300ms);
+  EXPECT_GT(move->ending->stall_ms().max(), to_milliseconds(waited - 50ms));
+}
+
 TEST_F(Stall, LeavesOutAGuestThatAnOperatorHasPaused) {
   ASSERT_TRUE(pause(source, vms[0], true).ok());
   held = bulk_frames;

@@ -86,6 +86,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [order-of-writes.md](order-of-writes.md) | One rule for every place where a client's write can wait |
 | [clients-stay-on-the-source.md](clients-stay-on-the-source.md) | Why a lent VM's requests are forwarded, and what becomes of them at the commit |
 | [bug-clients-swamp-a-loan.md](bug-clients-swamp-a-loan.md), [bug-late-take-back.md](bug-late-take-back.md) | Clients that ask for more than a loan carries; a take-back that came a second late |
+| [bug-rate-of-a-dead-link.md](bug-rate-of-a-dead-link.md) | A rate of sending that outlived its link |
 | [switching-off.md](switching-off.md) | Who may say that a host can be switched off |
 | [unreadable-templates.md](unreadable-templates.md) | Why a failed read of a template is no verdict |
 | [checks-of-rolls-and-the-loan.md](checks-of-rolls-and-the-loan.md) | What independent checks of rolls, placement and the new loan ran and found |

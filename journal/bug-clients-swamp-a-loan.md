@@ -50,3 +50,20 @@ The cost is that a read may be executed twice. The tests are `AcrossTheCommit.Bu
 
 A VM without a loan had the same fault, as an independent check of clients' records found. Its stop was counted until the source heard of the commit: 11 s after a cut of 10 s, though it had served within 1.2 s.
 It now ends at the takeover if the destination's word says when that was, and is left out otherwise. The tests are `Stall.NorIfThatGuestHadNoLoan` and `Stall.AlsoForAGuestWithoutALoan`.
+
+The first of those fixes left out too much, as an independent tester of the engine found. A VM that is taken back after its lease is never recalled, so a wait of 0.5 s was reported as 110 ms.
+The longest wait after a leave is now kept, and counts if the VM comes home. The test is `Stall.IncludesAClientsWaitForAGuestThatIsTakenBack`.
+
+## A loan that stood still had plain writes refused
+
+**How it showed.** An independent check stopped an agent for a second during a loan. Clients that pipelined 600 writes, and read every reply, were told that a later write had gone ahead.
+
+**Cause.** A connection with a full socket keeps its place among the writers for half a second without progress. The wait for the loan counted against that.
+
+**Fix.** It does not count while the connection has requests in the loan's queue. Two runs then answered all of 127,521 writes. Other writes wait behind that connection meanwhile, as they would for the loan.
+The test is `Order.APipelineKeepsItsPlaceWhileItWaitsForALoanThatStandsStill`.
+
+## Still open: readers close a writer at the commit
+
+The replies that are owed to readers still cross the link, ahead of a writer's few bytes. If that takes over 2 s, the writer's connection is closed: `readers-close-a-writer-at-the-commit`.
+To leave them out, the destination would have to know which replies are to reads on connections without a write, and it knows no connections.

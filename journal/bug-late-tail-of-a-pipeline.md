@@ -47,3 +47,15 @@ The same tester saw the close after half a second hit a client that was still se
 **The fix.** The client's window must be too small for the next segment as well (`ClientSocket::is_deaf`). That costs a system call while replies wait.
 
 **The test.** `test_nor_does_a_pipeline_while_the_vms_host_drops_what_it_sends`.
+
+## A distant client's pipeline at a paused VM
+
+**How it showed.** The same tester gave up 32 kB of writes from 30 ms away, and wrote again at once. When the paused VM was resumed, the pipeline landed last, in 12 of 12 rounds.
+
+**The cause.** A paused VM's process goes on reading, and counted the connection as surely open while its tail and its close were on their way. So no confirmation was sought. A frozen process does no such counting.
+
+**The fix.** That instant moves on only while nothing of the connection waits, or at a confirmation. The case then held in 12 of 12 rounds.
+
+**What it cost.** A long pipeline that shares its pages with other writers may wait for one more confirmation.
+
+**The test.** `LateTail.IsDoubtedFromWhenItsHeadBeganToWaitAtAPausedGuest`.

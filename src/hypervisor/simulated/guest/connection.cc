@@ -46,10 +46,20 @@ void Connection::back_up(Instant open_at, bool unacknowledged) {
 
 void Connection::flow() {
   backed_up_ = false;
-  confirm();
+  presumption_.reset();
 }
 
-void Connection::presume() { presumption_ = {surely_open_until()}; }
+void Connection::presume() { presumption_ = Presumption{}; }
+
+void Connection::confirm() {
+  presumption_.reset();
+  proved_until_ = open_until_;
+}
+
+void Connection::was_open_at(Instant time) {
+  open_until_ = std::max(open_until_, time);
+  if (!presumption_ && !request_ && unsent_bytes_ == 0) proved_until_ = open_until_;
+}
 
 void Connection::seek_confirmation() {
   presumption_->wanted = true;

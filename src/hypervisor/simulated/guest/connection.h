@@ -37,9 +37,9 @@ class Connection {
   // Its latest bytes may have been held up on their way, so the next `open_at` is only presumed. It
   // is confirmed when the client acknowledges any byte that is sent from now on.
   void presume();
-  void confirm() { presumption_.reset(); }
+  void confirm();
   bool awaits_confirmation() const { return presumption_ && presumption_->wanted; }
-  void was_open_at(Instant time) { open_until_ = std::max(open_until_, time); }
+  void was_open_at(Instant time);
 
   std::string_view output() const;  // The next bytes that may leave, if any.
   void sent(size_t bytes);
@@ -54,7 +54,7 @@ class Connection {
   bool in_doubt() const { return hung_up() || backed_up(); }  // Its client may have given up.
   Instant open_until() const { return open_until_; }          // At least.
   // The same, without what is only presumed.
-  Instant surely_open_until() const { return presumption_ ? presumption_->since : open_until_; }
+  Instant surely_open_until() const { return presumption_ ? proved_until_ : open_until_; }
   // Sees to it that the client has something to acknowledge. That may be the first byte of the
   // reply to request(), and the connection ends if the reply turns out to be another.
   void seek_confirmation();
@@ -97,7 +97,6 @@ class Connection {
   };
 
   struct Presumption {
-    Instant since;
     bool asked = false;  // Some bytes have been sent meanwhile.
     bool wanted = false;
   };
@@ -112,6 +111,9 @@ class Connection {
   std::string input_;  // Empty unless there is a request ahead of it.
   size_t input_parsed_ = 0;
   Instant open_until_{};
+  // While a request waits, a close may be on its way behind the rest of a pipeline. So this moves
+  // on only while nothing waits, or at a confirmation.
+  Instant proved_until_{};
   std::optional<Presumption> presumption_;
   std::optional<char> begun_;  // Of the next reply.
   bool backed_up_ = false;

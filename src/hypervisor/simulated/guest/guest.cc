@@ -289,6 +289,10 @@ void Guest::serve_clients(bool lent) {
   held_back_ = false;
   if (take_requests([&](Client& client) { return serve(client, lent); }) > 0 && held_back_)
     effects_.wake_at = now_;
+  // It is not a client's fault if the loan stands still.
+  for (auto& [id, client] : clients_) {
+    if (lent && client.connection.deferred_bytes() > 0) client.stuck_since = kNever;
+  }
 }
 
 // One that is backed up holds up the writes to all pages, and one that has hung up only its own.

@@ -87,6 +87,25 @@ TEST_F(Order, AWriteFromTheBacklogDoesNotLandOnOneThatWasQueuedOnLoan) {
   EXPECT_THAT(say(1, "SET 1 old\n"), StartsWith(kRefused));
 }
 
+TEST_F(Order, APipelineKeepsItsPlaceWhileItWaitsForALoanThatStandsStill) {
+  control.gate.close();
+  region.queue()->mode = ClientQueue::Mode::kLent;
+  const std::string write = "SET 1 " + std::string(4000, 'x') + "\n";
+  std::string replies;
+  for (int i = 0; i < 30; ++i, replies += kOk) send(write, 1);
+  guest->connection(1).back_up(now, false);
+  run_for(1ms);
+  send("SET 1 new\n", 2);
+  run_for(1s);
+  region.queue()->mode = ClientQueue::Mode::kHome;
+  std::ignore = control.gate.open_and_ring();
+  run_for(1ms);
+  guest->connection(1).hang_up("");
+  run_for(1ms);
+  EXPECT_EQ(take_output(1), replies);
+  EXPECT_EQ(take_output(2), kOk);
+}
+
 TEST_F(Order, NorOnOneThatThisGuestExecutedOnLoan) {
   const Instant closed_at = now;
   region.queue()->mode = ClientQueue::Mode::kBorrowed;
@@ -170,6 +189,26 @@ TEST_F(LateTail, WhoseClientHasVanishedHoldsNobodyUpForLong) {
   EXPECT_EQ(take_output(), kOk);
   EXPECT_TRUE(guest->connection(1).finished());
   EXPECT_EQ(ask("GETRANGE 1 0 2"), "$3\r\nlat\r\n");
+}
+
+TEST_F(LateTail, IsDoubtedFromWhenItsHeadBeganToWaitAtAPausedGuest) {
+  guest->connection(1);
+  run_for(1s);
+  control.gate.close();
+  send("SET 1 old\n", 1);
+  run_for(1ms);
+  send("SET 1 new\n", 2);
+  run_for(30ms);
+  guest->connection(1).presume();
+  guest->connection(1).hang_up("SET 1 old\n", now);
+  run_for(400ms);
+  std::ignore = control.gate.open_and_ring();
+  run_for(1ms);
+  send("SET 1 old\n", 1);
+  run_for(1s);
+  EXPECT_EQ(take_output(2), kOk);
+  EXPECT_EQ(take_output(1), kOk);
+  EXPECT_EQ(ask("GETRANGE 1 0 2"), kNew);
 }
 
 TEST_F(LateTail, MayBeginWithAMistake) {

@@ -8,6 +8,8 @@
 
 **The fix.** The agent also notes them in `HOST.ports` in its state folder, and leaves alone what either record has. One function times both cooldowns. The file only ever adds blocks to avoid, so a stale one does [not do the harm that it once did](addresses.md#why-the-state-folder-failed).
 
-**What it cost.** One small write for each reservation, which is not synced. If the disk hangs, a launch waits 100 ms for it, once. An agent that shares its IP address with another does not see that one's file.
+**What it cost.** One small write for each reservation, which is not synced. If the disk hangs, a launch waits 100 ms for it, once.
+
+**Our first fix fell short.** It kept the file's blocks from that agent alone, and a second check had another host on the same IP address give one out. The agent now writes them back to the registry. Until it has started and done so, such a neighbour still cannot know them.
 
 **The test.** `test_addresses_are_kept_across_a_restore_and_a_restart`.

@@ -48,8 +48,10 @@ class HostRegistry {
   Status expire_events();
   // Replaces the blocks of `ip` that this agent holds. `choose` is asked again if another agent
   // gets in first. Those that an earlier agent of the host held stay taken for `cooldown` from this
-  // agent's first call. It takes two round trips.
-  Status hold_ports(const std::string& ip, Duration cooldown, const PortBlocks::Choice& choose);
+  // agent's first call, and so do those `remembered` ones that the registry has lost, until their
+  // own end. It takes two round trips.
+  Status hold_ports(const std::string& ip, Duration cooldown, const PortBlocks::Choice& choose,
+                    const records::Ports& remembered = {});
 
   // Templates.
 

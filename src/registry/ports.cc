@@ -22,12 +22,32 @@ const std::string& this_boot() {
   return kBoot;
 }
 
+PortBlocks blocks_in(const records::Ports& ports) {
+  PortBlocks blocks{.latest = ports.latest()};
+  for (const records::Ports::Holding& holding : ports.holdings())
+    blocks.first_ports.insert(holding.first_ports().begin(), holding.first_ports().end());
+  return blocks;
+}
+
 std::string holdings_of(const std::string& host, const records::Ports& all) {
   records::Ports own;
   for (const records::Ports::Holding& holding : all.holdings()) {
     if (holding.host() == host) *own.add_holdings() = holding;
   }
   return own.SerializeAsString();
+}
+
+// Adds the blocks that `all` lacks, or would free sooner.
+void add_lost(records::Ports& all, const records::Ports& remembered) {
+  for (records::Ports::Holding lost : remembered.holdings()) {
+    std::set<int> ports(lost.first_ports().begin(), lost.first_ports().end());
+    for (const records::Ports::Holding& kept : all.holdings()) {
+      if (kept.host() != lost.host() || kept.free_at_ms() < lost.free_at_ms()) continue;
+      for (const int port : kept.first_ports()) ports.erase(port);
+    }
+    lost.mutable_first_ports()->Assign(ports.begin(), ports.end());
+    if (!ports.empty()) *all.add_holdings() = std::move(lost);
+  }
 }
 
 // A damaged record says no more than a missing one, and the next write repairs it.
@@ -54,15 +74,9 @@ records::Ports ports_of_others(const records::Ports& all, const Incarnation& sel
   return others;
 }
 
-PortBlocks blocks_in(const records::Ports& ports) {
-  PortBlocks blocks{.latest = ports.latest()};
-  for (const records::Ports::Holding& holding : ports.holdings())
-    blocks.first_ports.insert(holding.first_ports().begin(), holding.first_ports().end());
-  return blocks;
-}
-
 Status HostRegistry::hold_ports(const std::string& ip, Duration cooldown,
-                                const PortBlocks::Choice& choose) {
+                                const PortBlocks::Choice& choose,
+                                const records::Ports& remembered) {
   const Incarnation self{host_, incarnation_};
   std::optional<std::string> sent;
   return until_applied([&]() -> Result<bool> {
@@ -70,7 +84,8 @@ Status HostRegistry::hold_ports(const std::string& ip, Duration cooldown,
                      call([&](calls::Request& r) { r.set_read_ports(ip); }));
     // A call that was overtaken may have been the second run of one that was not.
     if (sent == holdings_of(host_, read.ports())) return true;
-    const records::Ports others = ports_of_others(read.ports(), self, cooldown);
+    records::Ports others = ports_of_others(read.ports(), self, cooldown);
+    add_lost(others, remembered);
     const PortBlocks chosen = choose(blocks_in(others));
 
     calls::Request request;

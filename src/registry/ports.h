@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/clock.h"
-#include "base/port_blocks.h"
 #include "proto/records.pb.h"
 #include "registry/entries.h"
 
@@ -11,7 +10,5 @@ namespace caravan {
 // used its own, so their cooldown starts now, and starts again if the host has rebooted since.
 records::Ports ports_of_others(const records::Ports& all, const Incarnation& self,
                                Duration cooldown);
-
-PortBlocks blocks_in(const records::Ports& ports);
 
 }  // namespace caravan

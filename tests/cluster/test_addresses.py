@@ -76,6 +76,11 @@ def test_addresses_are_kept_across_a_restore_and_a_restart(cluster):
         host.start()
         cluster.await_recovery()
     assert "another VM's" in cluster.cli.error(*create, "one-too-many", expect=None)
+    ip = host.address.partition(":")[0]
+    cluster.add_host("b", address=f"{ip}:7399", flags=("--guest-ports", "20000-20063"))
+    beside = ("vm", "create", "beside", "--host", "b", "--template", "t")
+    cluster.cli("template", "copy", "t", "--to", "b")
+    assert "another VM's" in cluster.cli.error(*beside, expect=None)
 
 
 @pytest.mark.parametrize("folder", ["old", "empty"])

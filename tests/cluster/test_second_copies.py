@@ -71,6 +71,19 @@ def test_nor_is_one_that_is_reported_only_after_the_deletion(cluster, hosts, vm)
     assert not cluster.vms()
 
 
+def test_a_copy_that_was_passed_over_does_not_hide_the_loss_of_its_vm(cluster, hosts, vm):
+    a, b = hosts
+    id = drain_until(cluster, "confirmed")
+    give_up_on_b(cluster, id)
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    for key in (f"findings/{vm}/b", f"migrations/{id}/final"):
+        wait_until(lambda: test_forged_endings.value_of(cluster, key), key)
+    a.kill()
+    assert cluster.cli("host", "delete", "a", "--force")["lost_vms"] == [vm]
+
+
 @pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])
 def test_a_host_that_was_passed_over_by_a_revival_stops_its_copy(cluster, hosts, vm, deleted):
     _, b = hosts

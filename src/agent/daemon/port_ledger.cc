@@ -19,16 +19,16 @@ PortLedger::PortLedger(const AgentOptions& options, HostRegistry& registry, Dura
     if (!google::protobuf::util::ParseDelimitedFromZeroCopyStream(&earlier_, &bytes, nullptr))
       earlier_.Clear();
   }
+  // If the file is damaged, the registry must not refuse them.
+  for (records::Ports::Holding& holding : *earlier_.mutable_holdings()) holding.set_host(host_);
 }
 
 Status PortLedger::hold(const PortBlocks::Choice& choose) {
   // A restore gives incarnations out again, so the file names none, and none of it is this agent's.
   earlier_ = ports_of_others(earlier_, {host_, 1}, cooldown_);
   PortBlocks chosen;
-  RETURN_IF_ERROR(registry_.hold_ports(ip_, cooldown_, [&](PortBlocks others) {
-    others.first_ports.merge(blocks_in(earlier_).first_ports);
-    return chosen = choose(others);
-  }));
+  const auto note_choice = [&](const PortBlocks& others) { return chosen = choose(others); };
+  RETURN_IF_ERROR(registry_.hold_ports(ip_, cooldown_, note_choice, earlier_));
   {
     const MutexLock lock(mutex_);
     noted_ = earlier_;

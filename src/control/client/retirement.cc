@@ -215,6 +215,7 @@ Status close(Registry& registry, const std::string& id, const std::string& delet
 }
 
 // Those that have no record by now, and of which a host that is left may have a copy to revive.
+// One from before the VM's last move or revival is out of date, and makes up for nothing.
 std::set<std::string> kept_elsewhere(const Client& client, const Estate& estate) {
   std::vector<records::Vm> vms = estate.vms;
   vms.insert(vms.end(), estate.unrecorded.begin(), estate.unrecorded.end());
@@ -222,7 +223,8 @@ std::set<std::string> kept_elsewhere(const Client& client, const Estate& estate)
   std::set<std::string> names;
   for (const records::Vm& vm : vms) {
     const auto has_it = [&](const auto& each) {
-      return each.first != vm.host() && each.second.copy().uid() == vm.uid();
+      const records::Vm& copy = each.second.copy();
+      return each.first != vm.host() && copy.uid() == vm.uid() && copy.epoch() + 1 >= vm.epoch();
     };
     if (findings.ok() && std::ranges::any_of((*findings)[vm.name()], has_it))
       names.insert(vm.name());

@@ -127,13 +127,22 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
   }
 }
 
-// A finding does not say whether its copy runs.
-bool may_run(const Client& client, const std::string& host, const std::string& name) {
-  const Result<AgentClient> agent = client.agent(host);
-  const Result<AgentClient::Vms> found = agent.ok() ? agent->list_vms({name}) : agent.status();
-  return !found.ok() || std::ranges::any_of(*found, [](const api::Vm& vm) {
-    return vm.state() != api::Vm::UNKNOWN;
-  });
+// A note for each name that may pass to one of these. A finding does not say whether its copy runs,
+// so its host is asked.
+Result<std::map<std::string, std::string>> successions(const Client& client,
+                                                       const NamesByHost& namesakes) {
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, namesakes, &AgentClient::list_vms));
+  std::map<std::string, std::string> notes;
+  for (const auto& [host, answer] : answers) {
+    for (const std::string& name : answer.ok() ? AgentClient::Names() : namesakes.at(host))
+      notes[name] =
+          fmt::format("its name may pass to another VM on {}, which does not answer", host);
+    for (const api::Vm& vm : answer.value_or(AgentClient::Vms())) {
+      if (vm.state() != api::Vm::UNKNOWN)
+        notes[vm.name()] = fmt::format("its name is about to pass to another VM, on {}", host);
+    }
+  }
+  return notes;
 }
 
 // Where VMs that their owners lack may be.
@@ -151,17 +160,19 @@ struct Doubts {
     doubts.recovery = message_of(heard);
     ASSIGN_OR_RETURN(doubts.open, migrations_of_deniers(client, sightings));
     ASSIGN_OR_RETURN(doubts.findings, read_findings(client.store(), denied));
+    NamesByHost on_live_hosts;
     for (const records::Vm& vm : denied) {
       for (const auto& [host, finding] : doubts.findings[vm.name()]) {
         if (!finding.has_copy() || finding.copy().uid() == vm.uid()) continue;
         ASSIGN_OR_RETURN(const bool alive, client.registry().is_alive(host));
         if (!alive) {
           doubts.namesakes[vm.name()] = host;
-        } else if (may_run(client, host, vm.name())) {
-          doubts.successors[vm.name()] = host;
+        } else {
+          on_live_hosts[host].push_back(vm.name());
         }
       }
     }
+    ASSIGN_OR_RETURN(doubts.passing, successions(client, on_live_hosts));
     return doubts;
   }
 
@@ -175,9 +186,8 @@ struct Doubts {
       if (host != sighting.record.host() && finding.copy().uid() == sighting.record.uid())
         doubt(fmt::format("{0} has a copy; see `caravan host show {0}`", host));
     }
-    // Whoever deleted it as lost might delete that one.
-    if (const auto host = successors.find(sighting.record.name()); host != successors.end())
-      doubt(fmt::format("its name is about to pass to another VM, on {}", host->second));
+    // Whoever deleted it as lost might delete its successor.
+    if (passing.contains(sighting.record.name())) doubt(passing.at(sighting.record.name()));
     allow_for_copies(sighting, open);
     // A restore can bring back the record of a deleted VM, whose successor gets the name as soon as
     // its host is heard again.
@@ -194,8 +204,8 @@ struct Doubts {
   std::string recovery;  // Who is awaited, if anybody is.
   std::vector<MigrationEntry> open;
   Findings findings;
-  std::map<std::string, std::string> namesakes;   // A silent host that has reported one, by name.
-  std::map<std::string, std::string> successors;  // A live host that may run one.
+  std::map<std::string, std::string> namesakes;  // A silent host that has reported one, by name.
+  std::map<std::string, std::string> passing;    // See `successions`.
 };
 
 // A VM that its owner denies may have moved, or been deleted, since its record was read, and an

@@ -7,6 +7,7 @@ from harness.daemon import PATIENCE_S
 from harness.helm import Helm
 from harness.intruder import data_address, etcdctl, put
 from test_amnesia import back_up, create, restore, start_agents
+from test_known_defects import known_defect, promise
 
 DRAIN = ("drain", "a", "--to", "b")
 
@@ -71,7 +72,8 @@ def test_nor_is_one_that_is_reported_only_after_the_deletion(cluster, hosts, vm)
     assert not cluster.vms()
 
 
-def test_a_copy_that_was_passed_over_does_not_hide_the_loss_of_its_vm(cluster, hosts, vm):
+def delete_the_host_that_revived(cluster, hosts, vm):
+    """`b` is left with the copy that was passed over."""
     a, b = hosts
     id = drain_until(cluster, "confirmed")
     give_up_on_b(cluster, id)
@@ -81,7 +83,18 @@ def test_a_copy_that_was_passed_over_does_not_hide_the_loss_of_its_vm(cluster, h
     for key in (f"findings/{vm}/b", f"migrations/{id}/final"):
         wait_until(lambda: test_forged_endings.value_of(cluster, key), key)
     a.kill()
-    assert cluster.cli("host", "delete", "a", "--force")["lost_vms"] == [vm]
+    return cluster.cli("host", "delete", "a", "--force")
+
+
+def test_a_copy_that_was_passed_over_does_not_hide_the_loss_of_its_vm(cluster, hosts, vm):
+    assert delete_the_host_that_revived(cluster, hosts, vm)["lost_vms"] == [vm]
+
+
+@known_defect("with no record and no other copy, nothing compares its epoch")
+def test_nor_is_that_copy_then_revived_without_force(cluster, hosts, vm):
+    delete_the_host_that_revived(cluster, hosts, vm)
+    revival = cluster.cli.run("vm", "revive", vm, "--host", "b", expect=None)
+    promise(revival.returncode != 0, "a copy that may lack writes was revived with no warning")
 
 
 @pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])

@@ -42,7 +42,7 @@ bool is_closed_at_home(fs::path path) {
   std::error_code closed;
   while (path.has_relative_path() && !fs::exists(fs::symlink_status(path, closed)))
     path = path.parent_path();
-  return is_own(path) || is_own(path.parent_path());
+  return is_own(path) || (::geteuid() != 0 && is_own(path.parent_path()));  // Root has /home.
 }
 
 // A link that leads nowhere may hide another cluster's settings, and so may a closed folder, unless

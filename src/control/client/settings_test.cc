@@ -1,5 +1,6 @@
 #include "control/client/settings.h"
 
+#include <sys/fsuid.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -80,6 +81,11 @@ TEST(Settings, AClosedFolderIsPassedOverOnlyIfItIsAnotherUsers) {
   EXPECT_EQ(look(0, 0), ok());
   EXPECT_THAT(look(kNobody, 0), FailsWith(Code::kInvalidArgument, "caravan/operator.toml"));
   EXPECT_THAT(look(0, kNobody), FailsWith(Code::kInvalidArgument, "caravan/operator.toml"));
+
+  ::setfsuid(kNobody - 1);  // As NFS treats root, who owns the folder that all homes are in.
+  const auto as_root = complete_settings({}, home.path(), closed / "caravan/operator.toml");
+  ::setfsuid(0);
+  EXPECT_EQ(as_root.status(), ok());
 }
 
 TEST(Settings, NeverFallBackToPlainText) {

@@ -6,7 +6,7 @@
 
 **The cause.** Without `--digest`, a deletion took whichever file was the only one.
 
-**The fix.** An untagged file goes only if `--digest` names it, as the guide says. One that is too damaged to have a digest cannot be named, and so still needs none.
+**The fix.** A forced deletion takes an untagged file only if `--digest` names it. A plain one takes no last copy anyway. One that is too damaged to have a digest cannot be named, and so still needs none.
 
 **What it cost.** Nothing.
 

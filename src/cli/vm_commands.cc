@@ -342,7 +342,7 @@ void add_vm_commands(Program& program) {
                        const char* summary, const char* example) {
     CLI::App& command =
         add_command(group, name, summary, fmt::format("caravan vm {} {}", name, example));
-    const auto act = [&program, action](const Client& client, const Flags& flags) {
+    const auto act = [&, action](const Client& client, const Flags& flags) {
       return action(client, flags, WantsJson{program.wants_json()}...);
     };
     add_name(command, "vm", "VM", program.on<Flags>(command, act), "")->required();

@@ -180,8 +180,9 @@ Status Templates::remove_in_turn(State& state, bool force, const std::string& di
                  "host {} has several files of template {} ({:.12}); choose one with --digest",
                  host_.name(), state.shelf.name(), fmt::join(digests, ", "));
   }
-  // A deletion that is repeated must not go on to other bytes.
-  if (digest.empty() && !digests.front().empty() && state.shelf.is_untagged(digests.front())) {
+  // A forced deletion that is repeated must not go on to what may be the last copy of other bytes.
+  if (force && digest.empty() && !digests.front().empty() &&
+      state.shelf.is_untagged(digests.front())) {
     return error(Code::kFailedPrecondition,
                  "host {} has only an untagged file of template {} ({:.12}); to delete that, name "
                  "it with --digest",

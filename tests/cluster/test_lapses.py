@@ -11,6 +11,7 @@ import pytest
 import redis
 from harness import BIN, DONE, FAILED, MIB, GuestClient, apply_herd, wait_until
 from harness.intruder import etcdctl
+from test_known_defects import known_defect, promise
 
 
 @contextlib.contextmanager
@@ -106,6 +107,17 @@ def test_a_slow_reader_does_not_keep_a_dumped_vm_stopped(cluster, large):
             time.sleep(0.1)
         rest, errors = dump.communicate()
         assert (dump.returncode, read + len(rest)) == (DONE, 128 * MIB), errors
+
+
+@known_defect("a paused VM is read in place, with no deadline")
+def test_nor_does_a_stalled_one_keep_a_paused_vm_from_being_resumed(cluster, large):
+    cluster.cli("vm", "pause", large["name"])
+    with command(cluster, "vm", "dump", large["name"]) as dump:
+        assert dump.stdout.read(MIB)
+        time.sleep(6)  # A running VM is let go within five seconds.
+        with command(cluster, "vm", "resume", large["name"]) as resume:
+            _, errors = resume.communicate()
+        promise(resume.returncode == DONE, errors)
 
 
 def test_the_page_map_of_a_vm_that_goes_meanwhile_is_an_error(cluster):

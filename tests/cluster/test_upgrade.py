@@ -1,6 +1,8 @@
 """A secured cluster of release 0.1.0 opens whole by the steps in CHANGELOG.md, while its VMs serve.
 """
 
+import contextlib
+import os
 import re
 import shutil
 import signal
@@ -9,11 +11,14 @@ import subprocess
 import pytest
 from harness import FAILED, Cli, Daemon, GuestClient, Members, Writers
 from harness import apply_herd, wait_until
+from harness.daemon import thread_states
 from harness.intruder import decoded
 from harness.package import RELEASED
 from harness.watched_members import etcd_of
+from test_client_order import ask, dial
 from test_forged_endings import drain_until, value_of
 from test_generations import create
+from test_known_defects import known_defect, promise
 from test_second_copies import give_up_on_b
 
 
@@ -215,6 +220,28 @@ def test_a_vm_of_the_release_is_not_lent_until_it_has_moved_once(cluster):
     assert first["checkpoints"] == 0 < second["checkpoints"]
     assert not any(writer.broken_requests for writer in writers.values())
     writers.assert_nothing_lost()
+
+
+@known_defect("its process runs that release's program until it moves")
+def test_a_vm_of_the_release_lets_no_write_that_was_given_up_land_last(cluster):
+    hosts = cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=1)
+    upgrade(cluster, *hosts)
+    vm = cluster.vms()["web-0"]
+    with dial(vm["address"]) as later:
+        with dial(vm["address"]) as impatient:
+            assert ask(later, b"PING") == ask(impatient, b"PING") == b"+PONG\r\n"
+            os.kill(vm["pid"], signal.SIGSTOP)
+            wait_until(lambda: thread_states(vm["pid"]) <= {"T"}, "the process to stop")
+            later.sendall(b"PING\n")
+            impatient.setblocking(False)
+            with contextlib.suppress(BlockingIOError):  # Its close then waits behind these.
+                while impatient.send(b"SET 1 old\n" * 1000):
+                    pass
+        later.sendall(b"SET 1 new\n")
+        os.kill(vm["pid"], signal.SIGCONT)
+        assert later.makefile("rb").read(12) == b"+PONG\r\n+OK\r\n"
+    promise(GuestClient(vm["address"])("GETRANGE", 1, 0, 2) == b"new", "the page has the old value")
 
 
 def test_the_upgrade_waits_while_a_member_is_or_may_be_a_bare_etcd(cluster):

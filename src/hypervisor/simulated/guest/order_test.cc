@@ -1,6 +1,7 @@
 // Requests run once and in order, wherever they have waited.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "hypervisor/simulated/guest/arrival.h"
 #include "hypervisor/simulated/guest/testing/rig.h"
@@ -275,6 +276,14 @@ TEST(Arrival, KeepsItsOrderIfTheWallClockIsSet) {
     EXPECT_EQ(time_of_arrival({first, first}, first + step), first);
     EXPECT_EQ(time_of_arrival({second, second}, second + 5us), second + 5us);
   }
+}
+
+TEST(Arrival, KnownDefectAlsoIfItIsSetBackByLittle) {
+  const Instant first(1h);
+  const Instant second = first + 5ms;
+  const bool in_order =
+      time_of_arrival({first, first}, first) < time_of_arrival({second, second}, second - 10ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_order), "in_order");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@ import pytest
 import test_forged_endings
 from harness import FAILED, GuestClient, apply_herd, wait_until
 from harness.daemon import PATIENCE_S
+from harness.gate import Gate
 from harness.helm import Helm
 from harness.intruder import data_address, etcdctl, put
 from test_amnesia import back_up, create, restore, start_agents
@@ -95,6 +96,20 @@ def test_nor_is_that_copy_then_revived_without_force(cluster, hosts, vm):
     delete_the_host_that_revived(cluster, hosts, vm)
     revival = cluster.cli.run("vm", "revive", vm, "--host", "b", expect=None)
     promise(revival.returncode != 0, "a copy that may lack writes was revived with no warning")
+
+
+@known_defect("the lasting mark is a later write, whose failure is not reported")
+def test_nor_if_the_deletion_loses_the_registry_before_its_last_write(cluster, hosts, vm):
+    _, b = hosts
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    with Gate(cluster) as gate:
+        gate.close_at(rb"(?s)/caravan/overruled/.*deleted")
+        deletion = cluster.cli.run("vm", "delete", vm, "--force", "--etcd", gate.url, expect=None)
+        b.thaw()
+        wait_for_quarantine(b, vm)
+        cluster.cli.run("vm", "revive", vm, "--host", "b", expect=None)
+        promise(deletion.returncode != 0 or not cluster.vms(), "the VM runs again")
 
 
 @pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])

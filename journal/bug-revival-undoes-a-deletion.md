@@ -13,3 +13,9 @@
 **What it cost.** One more read in a forced deletion.
 
 **The test.** `test_nor_is_one_that_is_reported_only_after_the_deletion`.
+
+## The mark could be lost
+
+An independent check of this fix cut the command off from the registry between the deletion and the mark. It exited with 0, and the copy was revived later.
+The mark's error had been ignored. The command now fails, says that the deletion is done, and names `vm discard`. The two are not one write, since a VM's own agent often makes the deletion, and it knows of no force.
+That costs an error where the registry goes away at that moment and there is no copy. The test is `test_a_forced_deletion_fails_if_it_cannot_be_made_final`.

@@ -98,18 +98,14 @@ def test_nor_is_that_copy_then_revived_without_force(cluster, hosts, vm):
     promise(revival.returncode != 0, "a copy that may lack writes was revived with no warning")
 
 
-@known_defect("the lasting mark is a later write, whose failure is not reported")
-def test_nor_if_the_deletion_loses_the_registry_before_its_last_write(cluster, hosts, vm):
-    _, b = hosts
+def test_a_forced_deletion_fails_if_it_cannot_be_made_final(cluster, hosts, vm):
     give_up_on_b(cluster, drain_until(cluster, "confirmed"))
     cluster.cli("vm", "revive", vm, "--host", "a", "--force")
     with Gate(cluster) as gate:
         gate.close_at(rb"(?s)/caravan/overruled/.*deleted")
         deletion = cluster.cli.run("vm", "delete", vm, "--force", "--etcd", gate.url, expect=None)
-        b.thaw()
-        wait_for_quarantine(b, vm)
-        cluster.cli.run("vm", "revive", vm, "--host", "b", expect=None)
-        promise(deletion.returncode != 0 or not cluster.vms(), "the VM runs again")
+    assert deletion.returncode != 0
+    assert "the deletion is done" in deletion.stderr and "vm discard" in deletion.stderr
 
 
 @pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])

@@ -240,6 +240,16 @@ Result<bool> tombstone_with_consent(const Client& client, const Orders& orders,
   return written;
 }
 
+// The records are gone by now, so the command cannot be repeated.
+Status make_final(const Client& client, const std::vector<Sighting>& deleted) {
+  const Status noted = note_deleted_for_good(client.store(), records_of(deleted));
+  if (noted.ok()) return ok();
+  return error(noted.code(),
+               "the deletion is done, but a copy that is in quarantine, or on a host that is away, "
+               "may still be revived; free any such copy with `caravan vm discard`: {}",
+               message_of(noted));
+}
+
 // False if a VM may have moved since it was looked for, and so none has been deleted.
 Result<bool> try_to_delete(const Client& client, const Names& names, bool force, Uids& meant,
                            Names& lingering) {
@@ -274,7 +284,7 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
     if (!written) return false;
     lingering = end_deleted(client, orders, sightings);
   }
-  if (force) note_deleted_for_good(client.store(), records_of(sightings)).IgnoreError();
+  if (force) RETURN_IF_ERROR(make_final(client, sightings));
   erase_labels(client.store(), records_of(sightings)).IgnoreError();  // They bind no later VM.
   return true;
 }

@@ -7,18 +7,22 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
-1. **An `operator.toml` in a folder that the user cannot enter is passed over,** as in 0.1.0, since to refuse shut out users with another's `HOME`. It has no test.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
 1. **`--store-file` empties a foreign file that begins with zeros and has exactly the new store's size,** since 0.1.0 left no mark. Without extended attributes, any store's size will do. The test is `test_a_foreign_file_of_exactly_a_stores_shape_is_left_whole`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
 1. **A stray member that was restored from a snapshot is followed while all the others are silent.** The test is `test_a_stray_member_that_was_restored_is_not_followed`.
-1. **Members' images from before two changes of their key pass for current,** since a stamp is sealed with two keys ([the entry](bug-old-members-cannot-read-a-seal.md)). It has no test.
+1. **Members' images from before two changes of their key pass for current,** since a stamp is sealed with two keys ([the entry](bug-old-members-cannot-read-a-seal.md)): `KnownDefect.ImagesFromBeforeTwoChangesOfTheMembersKeyDoNotPassForCurrent`.
 1. **A host that gets a new name, state folder and address at once counts as a second host,** so its drain ignores the older VMs. For VMs that an earlier build started, the name and the folder are enough. The test is `test_a_host_with_a_new_name_folder_and_address_is_not_empty`.
 1. **While a host's agent is stopped, a clone can get its name,** if NAT hides the host's address or it last registered with an earlier build ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). The test is `test_also_if_the_hosts_calls_never_came_from_its_address`.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
-1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). It has no test.
-1. **VMs that 0.1.0 started keep its bugs of order until they move,** since their processes run its program. It has no test.
+1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). The test is `Arrival.KnownDefectAlsoIfItIsSetBackByLittle`.
+1. **VMs that 0.1.0 started keep its bugs of order until they move,** since their processes run its program. The test is `test_a_vm_of_the_release_lets_no_write_that_was_given_up_land_last`.
+1. **Once a VM's host has been deleted with `--force`, a plain `vm revive` runs a copy that an earlier revival passed over,** since no record or other copy is left to compare its epoch with. The registry cannot tell this from a plain deletion of the VM,
+   after which we tried asking for `--force`, and [took that out](bug-revival-undoes-a-deletion.md). A mark from `host delete` might mend it. The test is `test_nor_is_that_copy_then_revived_without_force`.
+1. **After a restore, a host can give out an address that a stopped agent on the same IP address has just closed,** since only that agent's state folder knows the ports. This was only read in the code, and has no test.
+1. **After a snapshot of 0.1.0 has been restored, a roll does not know of a hook that 0.1.0 began later,** and can run a second beside it. This was only read in the code, and has no test.
+1. **Events are erased early if the clocks of a member and a host are both weeks ahead,** since the sweep trusts those two ([bug-wall-clock-trusted.md](bug-wall-clock-trusted.md)). It was seen once, and has no test.
 
 ### A revocation or a role does not hold
 
@@ -28,19 +32,19 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### An order acts late, or against what was said
 
-1. **A drain of a host without VMs opens no record, so nothing fences it.** One that was called off because its agent stood still can cordon the host later: `test_a_drain_of_an_empty_host_that_was_called_off_sets_no_cordon`. Through the API, it ignores its provisos: `empty-drain-ignores-its-provisos`.
 1. **An agent that dies while a revival's answer is lost forgets the revival,** and the command must be repeated ([bug-failed-revival.md](bug-failed-revival.md)). The test is `test_a_revival_whose_reply_is_lost_outlives_its_agent`.
 
 ### A report is untrue
 
 1. **After a restore, a silent host's VM is in no listing once its recorded namesake is deleted,** since a finding does not say whether its copy runs: `test_a_silent_hosts_vm_is_still_listed_once_its_namesake_is_deleted`.
-1. **`certs renew` promises a renewal to a host that is down and has an earlier key** than the folder, which it can never take: `renewal-is-promised-to-a-host-with-another-key`.
+1. **With over 200 hosts for each member, published figures can be older than 10 s,** since a tick stores only ten hosts' figures to spare etcd ([presence.md](presence.md)). This was only read in the code, and has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends
 
 1. **An old copy of the authority's folder can issue a key that is revoked already,** if it revokes and issues in an outage after another copy has revoked that name. A revocation closes a block of generations, so as to trust no clock: `closed-block-shuts-out-a-later-key`. That worked at 469a55b7, where a revocation could miss a key.
-1. **An upload over a narrow, lossy link can time out although it makes progress.** `test_a_slow_upload_is_not_taken_for_a_dead_agent` failed once at a load of 180, when TCP gave up after its 15 s. We did not trace it.
+1. **A dump of a paused VM whose reader stalls keeps the VM from being resumed, deleted or moved,** since its memory is read in place with no deadline: `test_nor_does_a_stalled_one_keep_a_paused_vm_from_being_resumed`.
+1. **A migration can be refused if the registry's leader is cut off as it starts.** The destination has 2 s to read the registry, and an election can take as long. Nothing has moved, and a second try works. The drill `parted_member` shows it now and then, as with seed 88350004.
 1. **gRPC aborts an agent or a member as it starts, if the kernel refuses its first epoll or eventfd.** The unit starts another. `FATAL_AT_THE_START` in `test_refusal_sweep.py` lists those calls.
 1. **One injected `ENOBUFS` from `sendmsg` kept a starting member from serving for 60 s.** It was seen once and not traced. It has no test, since the sweep injects `ENOMEM` there.
 1. **An agent of 0.1.0 can abort inside gRPC when the upgrade stops the bare etcds.** An independent check saw that in 7 of 27 runs, each after a `certs renew`. Its VMs should run on, as after any crash. The cause was not traced, and it has no test. Today's programs outlived 24 such stops.
@@ -48,8 +52,9 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### A drain ends that should go on
 
 1. **A roll never splits a host's VMs,** so it services none of three hosts that are 60% full. Its dry run and its error say so: `roll-without-a-spare`.
-1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and then aborts and says why. It has no test.
-1. **120 migrations at once lose links on a busy machine.** The links come back, and none of the migrations aborted in four runs. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
+1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and then aborts and says why. Only a trial start would tell. The test is `test_a_host_whose_guests_program_cannot_start_is_passed_over`.
+1. **If a roll's drain with `--commit each` aborts half done, its retry can take the rest to another host,** and the roll ends `incomplete`. The schedule avoids a destination that has failed, and the second move does not know of the first half: `half-done-drain-leaves-a-roll-incomplete`.
+1. **120 migrations at once lose links on a busy machine.** Most links come back, but 2 of the 120 aborted in a run at a load of 135, and their VMs ran on. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
 1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
    ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
 
@@ -57,19 +62,15 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
 1. **After a freeze and half a second of lost packets, a long pipeline that another write overtakes is closed after one byte of a reply.** It is not executed. Release 0.1.0 serves it, but lets one that was given up overwrite a later write ([the entry](bug-late-tail-of-a-pipeline.md)): `pipeline-is-cut-off-after-one-byte-of-its-reply`.
-1. **After eight minutes in doubt, an old address does not answer `MOVED` if its agent restarts, or the registry misses its one question** ([bug-no-redirect-after-long-doubt.md](bug-no-redirect-after-long-doubt.md)). It has no test.
+1. **If hundreds of readers are owed replies at the commit and the way back is slow, a writer can wait for 3 s and lose its connection,** since their replies cross the link ahead of its own ([the entry](bug-clients-swamp-a-loan.md)): `readers-close-a-writer-at-the-commit`.
+1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced, and neither has a test.
+1. **On a very busy machine, a way back that falls to 200 kbit/s can keep a client waiting for just over a second.** A loan may take about 0.9 s of that by design. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle` failed in 1 run of 20 at a load of 115, with 1.026 s.
 1. **If a path that was slow from the start is cut within 0.1 s of its recovery, a client waits for up to 1.6 s,** against P4. The source has not yet heard that the long lease was replaced ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `SlowStart.KnownDefectAndOfOneThatComesJustAsThePathRecovers`.
 
 ### An agent or a host is burdened
 
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.
-
-## No longer shown, but not known to be mended
-
-This had a script that failed on 0.1.0 and now passes. A change can make a timed fault miss, so its cause may remain. We did not trace why it passes.
-
-- Two hosts whose clocks were 40 days ahead erased the fleet's events.
 
 ## Seen before, and not since
 
@@ -88,23 +89,17 @@ Once, while an unrelated file system of the machine was frozen, seven agents did
 
 Independent checks saw these once, or read them in the code, and had no time for them.
 
-- Listings use plain reads, which may be stale after a member was paused.
-- Just after a restore a name can be `lost` before it passes to a live VM, and an operator may delete that one in between.
-- With its database missing and its log damaged, `snapshot --data-dir` saved 28 of 60 rules and exited with 0. One damaged sector passed both a snapshot and its restore. Both were seen before the mends to snapshots.
-- `vm pagemap -o json` prints raw bytes. `PauseVms` with uids and no names pauses nothing.
-- A repeated `template delete --force` without `--digest` goes on to the untagged file.
+- Listings use plain reads, which may be stale after a member was paused. None of 1,512 answers around 189 pauses was.
 - A host's name that was deleted before the snapshot, and used again after it, is not awaited through the members' notes.
-- An `etcd upgrade` that is refused for a revoked operator may already have turned etcd's access control off.
-- `snapshot --data-dir` keeps the entries that a cut-off leader had not committed.
-- After a deletion without `--force`, a VM's copy in quarantine can still be revived.
-- After a restore, `host delete --force` can list a VM as lost although another host has a stopped copy of it.
-- If a source reboots during a roll's drain or refill, the roll exits with 0 and does not name the lost VMs.
-- If a VM is deleted between two rounds of offers, `drain --split` exits with 2 and does not plan again.
-- `template prune` exits with 1 after it has pruned the other hosts, if one host is silent.
-- `CaravanCordonForgotten` counts its three days anew after each outage of the registry.
-- Replies that are owed at the commit may still keep clients waiting, if a burst of reads comes after the leave, the path is over 20 ms, or `--bandwidth` is near the link's rate.
 - Without `--bandwidth`, a pause of either host at the start of a loan may pass for clients that outrun the link, and the drain then goes on without loans.
-- `migrate --bandwidth unlimited` is refused, although the guide gives that as the default.
+- A hook's output that waits for a slow log has no bound in the runner's memory.
+- `fleet cancel` of a halted roll whose source has since lost its VMs says only that the migration aborted.
+- A drain of an empty host that is repeated under its id after a failed cordon may skip its provisos.
+- Going back to 0.1.0 leaves template files behind, so a template that is deleted meanwhile returns at the next upgrade.
+- The last replies may exceed a message's limit with more than 256 busy VMs, and one vanished client that awaits confirmation may get every loan recalled.
+- A `--label` beside `--config` replaces all of the file's labels, the site among them. An absurd `--service-time` gives a negative estimate. `READONLY` is unknown to a VM.
+- Failed hosts that are cordoned or down do not count towards `--max-unavailable`.
+- K104 has not been staged with the registry: if the destination's path to it drops only large packets, the drain's reason may be untrue for a minute.
 
 These are leads from reading 0.1.0. Nobody has reproduced them, or checked them against the registry.
 
@@ -122,7 +117,7 @@ These were noted while the registry was built. They have no tests, and were not 
 - Operators' transactions carry no generation. A host's certificate that is unused in a generation can begin one recovery.
 - A host can reserve the free ports of any address that it registers as its own, and can fill etcd in some hours.
 - Nothing stops a bare etcd that somebody starts on a member's folder after the upgrade, and any certificate can write through it.
-- `snapshot --data-dir` needs room for a copy, and by reading stops without a warning at a damaged record of the log's last file.
+- `snapshot --data-dir` needs room for a copy. It keeps the entries that a cut-off leader had not committed, since they cannot be told from confirmed ones.
 - A host that misses a `template pick` lists its old bytes as held until it next uses the name.
 - A host's call of over 2 MiB is refused with a reason that is not the cause. No agent has been seen to send one.
 - Frames that checkpoints bring home lie outside their VM's extent, so a VM that returns from a loan needs more page tables.
@@ -148,8 +143,9 @@ These are how Caravan is, and could be better.
 
 ### The registry and the package
 
-- A restore undoes the rules, labels, cordons, deletions and reserved ports that came after its snapshot. It is announced as a recovery, and [the guide](../docs/etcd.md#after-etcd-has-lost-data) says what to repeat.
+- A restore undoes the rules, labels, cordons and deletions that came after its snapshot. It is announced as a recovery, and [the guide](../docs/etcd.md#after-etcd-has-lost-data) says what to repeat.
 - `host delete` cannot name a copy that a host put in quarantine while it was cut off, if it never reaches the registry again.
+- After a plain deletion, a VM's copy in quarantine can still be revived. That is the only way to writes that only that copy has.
 - A repeated `--etcd` or `--certs` takes the last value, as in 0.1.0, so that a wrapper's can be overridden.
 - A state folder from a backup brings a deleted template back, as the promises allow.
 - A reinstalled host's drain fails for a template that it lacks, if the other copies were deleted one by one with `--force`. It may be the last copy on a disk that is not mounted, and the drain names the command that ends this.
@@ -167,7 +163,7 @@ These are how Caravan is, and could be better.
 
 ### Templates, hosts and clients
 
-- redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients). Each of those is an error at the client, and never a wrong answer or a lost write.
+- The `PING` of redis-py's `RedisCluster` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients). That is an error at the client, and never a wrong answer or a lost write.
 - A VM speaks only the part of RESP2 that the interface lists. So a client that wants `MULTI`, RESP3 or several nodes gets an error, and never a wrong answer ([bug-redis-clients.md](bug-redis-clients.md)).
 - A write that a client gave up can land after its next one, if the network has not yet delivered the close ([bug-stale-write-lands-last.md](bug-stale-write-lands-last.md)). A request with no reply may take effect at any later time, so the record is still linearizable.
 - An order whose answer is lost may have been carried out ([bug-lost-answers.md](bug-lost-answers.md)). No protocol can tell while the other end is silent, and the error says what is known.
@@ -184,7 +180,7 @@ These are how Caravan is, and could be better.
 - A revoked person's `events --follow` keeps trying, since etcd's refusal looks like that of somebody who has not been admitted yet. It is shown nothing more.
 - A host whose certificate has expired needs its files copied by hand. An agent never takes a renewal that ends sooner than its certificate, so a ten-year one from f70948f is replaced only by issuing a new key. An expired certificate must prove nothing, and an older renewal must not be put back.
 - An agent that crashes loses the events that it had not yet got to etcd. A migration whose two agents both die has no event for its end, and nobody records that a host has become unreachable. [The guide](../docs/monitoring.md#who-did-what) says that an event can be missing, and the migration's record has its end.
-- Events expire only by the clocks of two hosts, so in a fleet of one host they never do ([bug-wall-clock-trusted.md](bug-wall-clock-trusted.md)). They are promised for at least 30 days.
+- Events expire only when the clocks of a member and a host agree ([bug-wall-clock-trusted.md](bug-wall-clock-trusted.md)). They are promised for at least 30 days.
 - The events of `vm label` name no host, so `events --host` leaves them out. A label belongs to its VM wherever that runs, and no host takes part in the change.
 - The page filters only what it has: the last 200 migrations and 1,000 events. The guide says so.
 
@@ -228,10 +224,10 @@ These were measured before the fixes that followed 411e67d.
 ## Gaps in the tests
 
 - CI's sweep fails four kinds of system call. The wide one, `CARAVAN_SWEEP`, had 27 failures in 550 cases and has not been run since their mends. It leaves out `fcntl`, and reads and writes of a running service.
-- The tests of real processes that came with the new loan and the engine's last fixes have not each been run 20 times.
+- Five tests of `test_resuming.py` have not been run 20 times since their shared check of a commit changed.
+- The recorded check counts a client's wait for the last replies as a stall, and its drill `slowed` fails if the VM is lent before its agent is killed. Each gave one false alarm in 154 trials.
 - When the recorded check strikes a VM's process, it no longer prefers a lent one, which it used to know by `MOVED`.
 - The sweep of lost replies covers orders to the registry, and not those to agents.
-- The simulator's judge of standstills stops watching a whole migration once a restore has left some of it in quarantine. It should excuse only those VMs.
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
 - The event `Forgotten` is not in the exploration.
@@ -244,7 +240,7 @@ These were measured before the fixes that followed 411e67d.
 - No test guards the wake-up of 3262115. Without it, neither `simulate-drain` nor `caravan bench`, whose clients keep pages going stale, is any slower.
 - The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.
 - Some tests still need the machine to stall for no more than a second or two. [The fault tests](races-in-fault-tests.md#what-is-left) and [the others](races-in-command-tests.md#what-is-left) list them.
-- `./dev test` and `./dev demo` have not been run as an ordinary user from a clean clone since 0.1.0.
+- `./dev test` has not been run as an ordinary user from a clean clone since 0.1.0.
 - Once, at that load, a VM that no fault had touched answered its clients nothing for 5.7 s after its commit, in `test_faulted_drain[admitting-freeze-source-guest-precopy-3-guests-0-resuming]`.
   The agents' logs show a move of one second. We did not find the cause.
 - The test of a member's renewal allows 60 s, where the guide says five.

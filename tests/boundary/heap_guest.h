@@ -113,6 +113,8 @@ class HeapGuest final : public GuestInstance,
   Endpoint address() const override { return Endpoint::unpack(1); }
   void redirect(Endpoint, Span) override { redirected_ = true; }
   void redirect_now() override {}
+  Instant redirects_until() const override { return kNever; }
+  void prolong_redirect(Instant) override {}
   void stop_redirecting() override { redirected_ = false; }
   bool redirected() const override { return redirected_; }
 

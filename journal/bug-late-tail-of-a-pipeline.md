@@ -59,3 +59,7 @@ The same tester saw the close after half a second hit a client that was still se
 **What it cost.** A long pipeline that shares its pages with other writers may wait for one more confirmation.
 
 **The test.** `LateTail.IsDoubtedFromWhenItsHeadBeganToWaitAtAPausedGuest`.
+
+**That fix missed a short tail,** as another independent tester found with 16 to 20 kB, in 17 of 18 rounds. Only the bytes since the process last looked were counted against the 8 KiB, so a tail was believed if its head had been read.
+They are now counted from when nothing of the connection last waited. The case then held in 6 of 6 rounds, and failed all 6 without the fix. It costs a confirmation for some more clients that stop sending behind a pipeline.
+The test is `ClientSocket.DoubtsAShortTailWhoseHeadItHasReadAlready`.

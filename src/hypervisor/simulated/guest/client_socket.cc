@@ -133,8 +133,8 @@ void ClientSocket::look(Instant now) {
   if (jam_ && !jam_is_over(now)) return;
   jam_.reset();
   const size_t unread = hung_up_ || is_full() ? count(SIOCINQ) : 0;
-  if (hung_up_ || unread > 0) doubt_arrival(received_ + unread - received_at_look_);
-  received_at_look_ = received_;
+  if (hung_up_ || unread > 0) doubt_arrival(received_ + unread - received_when_idle_);
+  if (connection_.is_idle()) received_when_idle_ = received_;
   if (hung_up_) {
     std::string rest(unread, '\0');
     if (unread > 0) rest.resize(std::max<ssize_t>(read(rest.data(), unread, MSG_PEEK), 0));
@@ -168,8 +168,7 @@ bool ClientSocket::jam_is_over(Instant now) {
   }
   if (!jam_->drawn) return hung_up_ && jam_->unread == count(SIOCINQ);
   // Those bytes held no request, so there is nothing for the client to acknowledge.
-  return jam_->unread == 0 && queued == 0 && connection_.request() == nullptr &&
-         connection_.unsent_bytes() == 0;
+  return jam_->unread == 0 && queued == 0 && connection_.is_idle();
 }
 
 void ClientSocket::doubt_arrival(size_t fresh_bytes) {

@@ -72,7 +72,7 @@ class ClientSocket {
   bool hung_up_ = false;  // The end of its input is somewhere in the socket.
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
-  uint64_t received_at_look_ = 0;
+  uint64_t received_when_idle_ = 0;
   std::optional<uint64_t> sent_at_doubt_;
   size_t queued_ = 0;  // To be sent, when that was last looked at.
   Duration stamp_{};   // The wall clock's, of the last bytes that were read or peeked at.

@@ -58,7 +58,7 @@ void Connection::confirm() {
 
 void Connection::was_open_at(Instant time) {
   open_until_ = std::max(open_until_, time);
-  if (!presumption_ && !request_ && unsent_bytes_ == 0) proved_until_ = open_until_;
+  if (!presumption_ && is_idle()) proved_until_ = open_until_;
 }
 
 void Connection::seek_confirmation() {

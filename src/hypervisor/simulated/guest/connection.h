@@ -70,6 +70,7 @@ class Connection {
   // Whether request() came together with the one before it, and with any of the one behind it.
   bool follows_another() const { return follows_another_; }
   bool has_more() const { return !input_.empty(); }
+  bool is_idle() const { return !request_ && unsent_bytes_ == 0; }
   // If this gives a reply, answer with it.
   std::optional<Reply> refuse_transaction() { return transactions_.refuse(*request_, has_more()); }
   void answer(Reply reply);  // To request().

@@ -63,6 +63,9 @@ The longest wait after a leave is now kept, and counts if the VM comes home. The
 **Fix.** It does not count while the connection has requests in the loan's queue. Two runs then answered all of 127,521 writes. Other writes wait behind that connection meanwhile, as they would for the loan.
 The test is `Order.APipelineKeepsItsPlaceWhileItWaitsForALoanThatStandsStill`.
 
+An independent check of that fix found that others can fill the queue, so that a connection has no request in it. A wait for room now does not count either.
+With pipelines of 10,000 small writes, three runs of four had refusals before, and none of four after. The test is `Order.AlsoIfOthersHaveLeftTheQueueNoRoomForIt`.
+
 ## Still open: readers close a writer at the commit
 
 The replies that are owed to readers still cross the link, ahead of a writer's few bytes. If that takes over 2 s, the writer's connection is closed: `readers-close-a-writer-at-the-commit`.

@@ -11,9 +11,10 @@ Three checks took a2aba742 for about an hour each, and a fourth read the guides 
 | The fixes for the engine | About 90 drains under mixed pipelines, over half of them with faults | 2 |
 | The fixes for the registry | Damaged files of ports, 13 folders' snapshots, upgrades and renewals | 3 |
 | The fixes for drains, rolls and templates | 25 drains of empty hosts, 30 raced splits, and hooks | 2 |
+| The later fixes for pipelines | 334 pipelines that were given up on a loan, and 64 migrations under honest ones | 2 |
 
-Two finds let a given-up write land on an acknowledged one, and one destroyed a template's last copy. All three are mended. No check saw a VM run twice without `--force`. [open.md](open.md) has what is still open.
-The checks of the fixes also read the tests that those had changed, and found each as strict as before.
+Three finds let a given-up write land on an acknowledged one, and one destroyed a template's last copy. All four are mended. No check saw a VM run twice without `--force`. [open.md](open.md) has what is still open.
+The checks of the fixes also read the tests that those had changed, and found each as strict as before. After a restore, the simulator's judge of standstills is still looser than it was for 0.1.0.
 
 ## The recorded check, on fresh seeds
 
@@ -32,4 +33,5 @@ The other findings were the check's own errors. All of those with churn came fro
 
 ## What nobody has tried to break
 
-The second mends of the registry's finds, the upgrade's note of hooks, and the error of a forced deletion that cannot be made final.
+The second mends of the registry's finds, the upgrade's note of hooks, the error of a forced deletion that cannot be made final, and the mends of the two last finds in pipelines.
+Only the simulator has renewed a redirection that had lapsed.

@@ -228,6 +228,7 @@ These were measured before the fixes that followed 411e67d.
 - The recorded check counts a client's wait for the last replies as a stall, and its drill `slowed` fails if the VM is lent before its agent is killed. Each gave one false alarm in 154 trials.
 - When the recorded check strikes a VM's process, it no longer prefers a lent one, which it used to know by `MOVED`.
 - The sweep of lost replies covers orders to the registry, and not those to agents.
+- Once a restore has left some VMs of a migration in quarantine, the simulator's judge no longer watches that migration's progress or its running figure of stalls.
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
 - The event `Forgotten` is not in the exploration.

@@ -332,7 +332,11 @@ bool Guest::serve(Client& client, bool lent) {
       held_back_ = true;
       return false;
     case WriteOrder::Verdict::kExecute:
-      if (!(lent ? queue_for(client) : execute_for(client))) break;
+      if (lent && !queue_for(client)) {
+        client.stuck_since = kNever;  // It waits for room, which is not its fault.
+        return false;
+      }
+      if (!lent && !execute_for(client)) break;
       if (page) order_.note_write(*page, sent_by, serial);
       return true;
     case WriteOrder::Verdict::kSeekConfirmation:

@@ -107,6 +107,28 @@ TEST_F(Order, APipelineKeepsItsPlaceWhileItWaitsForALoanThatStandsStill) {
   EXPECT_EQ(take_output(2), kOk);
 }
 
+TEST_F(Order, AlsoIfOthersHaveLeftTheQueueNoRoomForIt) {
+  control.gate.close();
+  region.queue()->mode = ClientQueue::Mode::kLent;
+  const std::string value = std::string(4000, 'x') + "\n";
+  for (int other = 3; region.queue()->requests.has_room_for(4096); ++other) {
+    for (int i = 0; i < 10; ++i) send("SET 2 " + value, other);
+    run_for(1ms);
+  }
+  send("SET 1 " + value, 1);
+  guest->connection(1).back_up(now, false);
+  run_for(1ms);
+  send("SET 1 new\n", 2);
+  run_for(1s);
+  region.queue()->mode = ClientQueue::Mode::kHome;
+  std::ignore = control.gate.open_and_ring();
+  run_for(1ms);
+  guest->connection(1).hang_up("");
+  run_for(1ms);
+  EXPECT_EQ(take_output(1), kOk);
+  EXPECT_EQ(take_output(2), kOk);
+}
+
 TEST_F(Order, NorOnOneThatThisGuestExecutedOnLoan) {
   const Instant closed_at = now;
   region.queue()->mode = ClientQueue::Mode::kBorrowed;

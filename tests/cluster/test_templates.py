@@ -153,7 +153,9 @@ def test_an_old_folder_does_not_bring_back_a_name_that_means_other_bytes(cluster
 
     delete = ("template", "delete", "web", "--host", "a")
     assert "last copy" in cluster.cli.error(*delete, expect=FAILED)
-    cluster.cli(*delete, "--force")
+    assert "--digest" in cluster.cli.error(*delete, "--force", expect=FAILED)
+    assert len(files_of(host)) == 1
+    cluster.cli(*delete, "--force", "--digest", listed["digest"])
     assert files_of(host) == []
 
 

@@ -23,7 +23,7 @@ foreach(folder
     migration/protocol migration/transfer migration/policy migration/transport migration
     agent/web agent/host agent/daemon
     member
-    control/client control/fleet
+    control/client control/placement control/roll
     lab/cluster lab/bench
     cli)
   add_subdirectory(src/${folder})

@@ -18,14 +18,16 @@ macro(caravan_simulated_time)
   set(caravan_test_timeout 1800)
 endmacro()
 
-# caravan_library(NAME [USES target...] [TEST_USES target...])
+# caravan_library(NAME [FOLDERS folder...] [USES target...] [TEST_USES target...])
 #
-# Makes this folder the library caravan::NAME. Files named *_test.cc become the program NAME_test,
-# and main.cc is left for the caller.
+# Makes this folder, with any FOLDERS, the library caravan::NAME. Files named *_test.cc become the
+# program NAME_test, and main.cc is left for the caller.
 function(caravan_library name)
-  cmake_parse_arguments(ARG "" "" "USES;TEST_USES" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  cmake_parse_arguments(ARG "" "" "FOLDERS;USES;TEST_USES" ${ARGN})
+  list(TRANSFORM ARG_FOLDERS APPEND /*.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${ARG_FOLDERS})
+  set(tests ${sources})
+  list(FILTER tests INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
 
   add_library(caravan_${name} STATIC ${sources})

@@ -6,7 +6,7 @@ An independent check of 411e67d reported it.
 
 **Cause.** Both used one key. The roll decided once, from figures that could be seconds old, whether the cordon would be its own to lift.
 
-**Fix.** A roll has a key of its own, `held`, and `host uncordon` refuses while that is there. It writes `cordoned` only for a host that has no cordon, and lifts it only if it is still in the roll's name. `host cordon` and `drain` put it in the operator's name, and `drain` looks at it again after it has found the host empty (`control/fleet/cordon.h`).
+**Fix.** A roll has a key of its own, `held`, and `host uncordon` refuses while that is there. It writes `cordoned` only for a host that has no cordon, and lifts it only if it is still in the roll's name. `host cordon` and `drain` put it in the operator's name, and `drain` looks at it again after it has found the host empty (`control/roll/cordon.h`).
 
 **Test.** `tests/cluster/test_switching_off.py`.
 

@@ -7,7 +7,7 @@ An idle host also never saw a later stamp, since heartbeats that a member answer
 
 **The cause.** Nothing on the members' disks can show that all of them are old. One old member alone was already held back by the guard.
 
-**The fix.** A member that starts while no majority works holds a *roll call* (`src/registry/roll_call.h`). For 3 s it lets hosts rejoin and beat, and holds every other call. It ends sooner once each host that was alive has shown a sound stamp, or a recovery has begun.
+**The fix.** A member that starts while no majority works holds a *roll call* (`src/registry/recovery/roll_call.h`). For 3 s it lets hosts rejoin and beat, and holds every other call. It ends sooner once each host that was alive has shown a sound stamp, or a recovery has begun.
 Answers from memory now carry a stamp, and an agent without the registry pauses for at most 1 s, where it was 2 s.
 
 | other options | why not |

@@ -6,7 +6,7 @@
 
 **The cause.** The source took "etcd has no record" for an abort with nothing moved, and then never looked again.
 
-**The fix.** One rule, in `src/agent/host/forgotten_migration.h`, goes by where each VM is on record. Only a finished recovery shows that one has not moved, so the answer to `locate` says whether any host is awaited. The source keeps the closed record's quarantine up to date. A command checks it too, since a later agent knows nothing of that migration.
+**The fix.** One rule, in `src/agent/migrations/forgotten_migration.h`, goes by where each VM is on record. Only a finished recovery shows that one has not moved, so the answer to `locate` says whether any host is awaited. The source keeps the closed record's quarantine up to date. A command checks it too, since a later agent knows nothing of that migration.
 
 **What it cost.** Such a drain may exit with 5, where it exited with 1. The migration is in no listing until it has its end, and never is if its source's agent restarts before that. Each `locate` takes one more read.
 

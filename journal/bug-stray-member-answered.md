@@ -6,7 +6,7 @@
 
 **The cause.** A caller believed whichever URL answered first.
 
-**The fix.** `src/registry/strays.h`. A call says how many URLs its caller lists. A cluster with at most half as many members does nothing until the caller has chosen it, having heard from the other URLs. `etcd status` and `etcd snapshot` pass over a stray too.
+**The fix.** `src/registry/recovery/strays.h`. A call says how many URLs its caller lists. A cluster with at most half as many members does nothing until the caller has chosen it, having heard from the other URLs. `etcd status` and `etcd snapshot` pass over a stray too.
 
 | other options, rejected on paper | why not |
 | --- | --- |

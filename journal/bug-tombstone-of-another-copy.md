@@ -5,7 +5,7 @@ The drain exited with 0, and within 30 s the VM was ended there, with no copy le
 
 **Cause.** A tombstone held for every epoch up to its own. Each way for a copy to run below a tombstone had been closed by itself, and this was the third.
 
-**Fix.** However such a copy comes to run, the tombstone no longer ends it (`judge` in `agent/host/reconciler.cc`).
+**Fix.** However such a copy comes to run, the tombstone no longer ends it (`judge` in `agent/vms/reconciler.cc`).
 
 - A deletion takes the VM's record away in the write that leaves the tombstone. So no copy is ended that etcd records on this host in this epoch. That is so of every VM that has just arrived.
 - A tombstone for a later epoch ends only a copy that a migration has left unsettled, of a VM that has no record. Any other copy without a record goes into quarantine. That covers a restore or a replay after the arrival.

@@ -6,7 +6,7 @@
 
 **The cause.** Such a hook is now noted in the registry by `fleet cancel`, and in the host's memo. Release 0.1.0 wrote neither note.
 
-**The fix.** `etcd upgrade` writes the note and the hold for each host that is still cordoned, and whose hook a cancelled roll, or one that a restore will drop, did not see end (`src/registry/old_rolls.h`).
+**The fix.** `etcd upgrade` writes the note and the hold for each host that is still cordoned, and whose hook a cancelled roll, or one that a restore will drop, did not see end (`src/registry/upgrade/old_rolls.h`).
 
 **What it cost.** The upgrade reads those rolls. It cannot tell whether a cordon was lifted and set again since, so a later roll may call such a host `interrupted` without need, until `fleet retry`. A hook that 0.1.0 began after the snapshot is still not known.
 

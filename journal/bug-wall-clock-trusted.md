@@ -19,7 +19,7 @@ Two hosts with the same wrong clock could still erase them in 0.1.0. The sweep n
 `Events.HostsWhoseClocksAreAheadAlikeEraseNothing` guards that.
 
 **Later.** An independent check showed that with two hosts whose clocks were 40 days ahead (`two-wrong-clocks-erase-the-fleets-events`, K71). Since the registry, a member runs the sweep for the host that asks, by its own clock
-(`expire_events` in `src/registry/host_calls.cc`). So no number of hosts can erase an event early, unless that member's clock is as wrong. The test is `Events.HostsWhoseClocksAreAheadAlikeEraseNothing`.
+(`expire_events` in `src/registry/calls/host_calls.cc`). So no number of hosts can erase an event early, unless that member's clock is as wrong. The test is `Events.HostsWhoseClocksAreAheadAlikeEraseNothing`.
 
 ## Addresses
 

@@ -244,7 +244,7 @@ Each one that a test or a check found in code that had landed. Three of the test
 - **Found:** By reading; `test_amnesia.py`.
 - **Cause:** Absence from a list was taken as proof of deletion.
 - **Fix:** Every deletion leaves a mark, and only that ends a guest. One that etcd has forgotten, or has
-  at an earlier epoch, is recorded again (`agent/host/reconciler.h`).
+  at an earlier epoch, is recorded again (`agent/vms/reconciler.h`).
 
 ## An agent that restarted without etcd left its guests stalled
 

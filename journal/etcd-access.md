@@ -19,7 +19,7 @@ Looking for relatives, we found more.
 
 ## What we chose
 
-**One decoder checks everything** (`src/registry/validation.h`). Names and addresses are refused unless they are well formed and
+**One decoder checks everything** (`src/registry/records/validation.h`). Names and addresses are refused unless they are well formed and
 agree with the key. Free text is made printable by walking the message, so a field that is added later is covered without
 anybody remembering it. Lists pass over a damaged record; whoever needs that very record gets an error.
 

@@ -24,7 +24,7 @@ keeps standbys waiting. What fences it is that every write is conditional on the
 names the runner. It polls that one key, and the hosts every two seconds; nothing watches etcd.
 
 Taking over needs the hook, and a command that is read from etcd would let any host run code on the
-operator's machine. Hence the seal (`src/control/fleet/hook.h`).
+operator's machine. Hence the seal (`src/control/roll/hook.h`).
 
 A runner that was frozen checks the head before it starts a drain. If it is frozen between that check
 and the call, it can still start one. The source refuses it while another is under way; later, it
@@ -34,7 +34,7 @@ would be an ordinary drain that leaves a serviced host cordoned.
 
 Age is not enough. With no record a migration can only abort, so a source that slept through a commit
 and its expiry would resume guests that had moved. Each of the two hosts has a claim, and gives it up
-itself (`src/registry/expiry.cc`). The price is that a host which never returns leaves its records.
+itself (`src/registry/records/expiry.cc`). The price is that a host which never returns leaves its records.
 
 ## A thousand hosts
 

@@ -3,7 +3,7 @@
 **Problem.** Debian's etcd does not check nested transactions, so a viewer could write any key. It read the list of revocations only at a handshake, so each
 name needed a user for every generation, and each new certificate needed `etcd secure`. Hosts' permissions could only be fixed ranges of keys.
 
-**Decision.** A registry on each member is the only way to etcd (`src/registry/server.h`). The last commit with etcd's users and roles is f4877fe.
+**Decision.** A registry on each member is the only way to etcd (`src/registry/calls/server.h`). The last commit with etcd's users and roles is f4877fe.
 
 ## A service of our own
 

@@ -12,7 +12,7 @@ for an arrival, and the client knew nothing of rounds.
 
 ## What was chosen
 
-`src/registry/account.h` derives the account from the outcome, the lists of arrivals and the rounds, read at one
+`src/registry/records/account.h` derives the account from the outcome, the lists of arrivals and the rounds, read at one
 revision. Everything that reports without a live source uses it, and so does a source that has restarted, because that
 knows only the guests that it found.
 

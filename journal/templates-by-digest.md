@@ -4,7 +4,7 @@
 [bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md) tells how refusals, disputes and marks each mended one case. Two were left: a true file was refused, and a stale one made VMs.
 No host can decide this, since an old etcd looks to it just like an old folder. The registry now knows the difference, because a restore begins a generation.
 
-**The rule** is in `registry/template_tag.cc`. A host reports every copy that it has, and none is refused.
+**The rule** is in `registry/records/template_tag.cc`. A host reports every copy that it has, and none is refused.
 
 - If an operator has created or picked the template in this generation, that stands. The registry has lost nothing since, so all other bytes are older. They are kept, untagged.
 - Otherwise the name means what hosts report. If that differs, it is conflicted until an operator picks.

@@ -1,4 +1,4 @@
-caravan_library(cli USES caravan::daemon caravan::bench caravan::fleet caravan::member
+caravan_library(cli USES caravan::daemon caravan::bench caravan::roll caravan::member
   absl::strings CLI11::CLI11)
 
 add_executable(caravan main.cc)

@@ -18,7 +18,7 @@
 #include "cli/command_line.h"
 #include "cli/vocabulary.h"
 #include "control/client/unsettled.h"
-#include "registry/doubt.h"
+#include "registry/store/doubt.h"
 
 namespace caravan {
 namespace {

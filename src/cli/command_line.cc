@@ -8,7 +8,7 @@
 
 #include "base/list.h"
 #include "cli/vocabulary.h"
-#include "registry/validation.h"
+#include "registry/records/validation.h"
 
 namespace caravan {
 namespace {

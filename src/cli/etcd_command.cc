@@ -8,8 +8,8 @@
 #include "control/client/namesakes.h"
 #include "member/client.h"
 #include "member/health.h"
-#include "registry/etcd_store.h"
-#include "registry/generation.h"
+#include "registry/recovery/generation.h"
+#include "registry/store/etcd_store.h"
 
 namespace caravan {
 namespace {

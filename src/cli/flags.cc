@@ -7,7 +7,7 @@
 #include "base/ids.h"
 #include "base/json/json.h"
 #include "base/units.h"
-#include "registry/validation.h"
+#include "registry/records/validation.h"
 
 namespace caravan {
 

@@ -9,7 +9,7 @@
 #include <iostream>
 #include <ranges>
 
-#include "agent/host/migration_options.h"
+#include "agent/migrations/migration_options.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "cli/command.h"
@@ -20,16 +20,16 @@
 #include "control/client/migrations.h"
 #include "control/client/parallel.h"
 #include "control/client/short_ids.h"
-#include "control/fleet/doubling_store.h"
-#include "control/fleet/forecast.h"
-#include "control/fleet/hook.h"
-#include "control/fleet/launch.h"
-#include "control/fleet/roll_store.h"
-#include "control/fleet/rule_store.h"
-#include "control/fleet/runner.h"
-#include "control/fleet/site.h"
-#include "control/fleet/verdict.h"
-#include "registry/access.h"
+#include "control/placement/rule_store.h"
+#include "control/placement/site.h"
+#include "control/placement/verdict.h"
+#include "control/roll/doubling_store.h"
+#include "control/roll/forecast.h"
+#include "control/roll/hook.h"
+#include "control/roll/launch.h"
+#include "control/roll/roll_store.h"
+#include "control/roll/runner.h"
+#include "registry/records/access.h"
 
 namespace caravan {
 namespace {

@@ -7,9 +7,9 @@
 #include "base/json/json.h"
 #include "base/units.h"
 #include "cli/table.h"
-#include "control/fleet/forecast.h"
-#include "control/fleet/roll.h"
-#include "control/fleet/roll_log.h"
+#include "control/roll/forecast.h"
+#include "control/roll/roll.h"
+#include "control/roll/roll_log.h"
 
 namespace caravan {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "control/fleet/remains.h"
+#include "control/placement/remains.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "cli/command.h"
-#include "control/fleet/verdict.h"
+#include "control/placement/verdict.h"
 
 namespace caravan {
 

@@ -9,7 +9,7 @@
 #include "control/client/parallel.h"
 #include "control/client/release.h"
 #include "control/client/retirement.h"
-#include "control/fleet/cordon.h"
+#include "control/roll/cordon.h"
 
 namespace caravan {
 namespace {

@@ -15,8 +15,8 @@
 #include "member/health.h"
 #include "member/member.h"
 #include "member/salvage.h"
-#include "registry/keys.h"
-#include "registry/strays.h"
+#include "registry/records/keys.h"
+#include "registry/recovery/strays.h"
 
 namespace caravan {
 namespace {

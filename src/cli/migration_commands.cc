@@ -8,7 +8,7 @@
 #include "cli/migration_views.h"
 #include "cli/move.h"
 #include "control/client/migrations.h"
-#include "registry/validation.h"
+#include "registry/records/validation.h"
 
 namespace caravan {
 namespace {

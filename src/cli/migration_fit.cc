@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "control/client/hosts.h"
-#include "control/fleet/growth.h"
+#include "control/placement/growth.h"
 
 namespace caravan {
 

@@ -11,9 +11,9 @@
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
 #include "control/client/release.h"
-#include "control/fleet/cordon.h"
-#include "control/fleet/drain.h"
-#include "control/fleet/remains.h"
+#include "control/placement/drain.h"
+#include "control/placement/remains.h"
+#include "control/roll/cordon.h"
 
 namespace caravan {
 namespace {

@@ -3,8 +3,8 @@
 #include "base/units.h"
 #include "cli/flags.h"
 #include "cli/migration_flags.h"
-#include "control/fleet/hook.h"
-#include "control/fleet/window.h"
+#include "control/roll/hook.h"
+#include "control/roll/window.h"
 
 namespace caravan {
 namespace {

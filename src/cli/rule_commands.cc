@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/table.h"
-#include "control/fleet/rule_store.h"
+#include "control/placement/rule_store.h"
 
 namespace caravan {
 namespace {

@@ -14,10 +14,10 @@
 #include "control/client/apply.h"
 #include "control/client/namesakes.h"
 #include "control/client/vms.h"
-#include "control/fleet/rule_store.h"
+#include "control/placement/rule_store.h"
 #include "hypervisor/simulated/scenario/layout.h"
-#include "registry/generation.h"
-#include "registry/roll_call.h"
+#include "registry/recovery/generation.h"
+#include "registry/recovery/roll_call.h"
 
 namespace caravan {
 namespace {

@@ -8,8 +8,8 @@
 #include <map>
 #include <set>
 
-#include "control/fleet/roll_store.h"
-#include "control/fleet/rule_store.h"
+#include "control/placement/rule_store.h"
+#include "control/roll/roll_store.h"
 
 namespace caravan {
 namespace {

@@ -8,7 +8,7 @@
 #include "cli/flags.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
-#include "control/fleet/roll_store.h"
+#include "control/roll/roll_store.h"
 
 namespace caravan {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/notifier.h"
 #include "base/threads.h"
-#include "registry/strays.h"
+#include "registry/recovery/strays.h"
 #include "security/dialling.h"
 #include "security/grpc_security.h"
 

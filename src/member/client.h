@@ -44,7 +44,7 @@ class MemberClient {
 // Adds the view of any other member that these know of, and sorts them by name.
 std::vector<View> with_the_rest(std::vector<View> views, const Security& security);
 // The same, for the members at these URLs. It asks them all at once. A stray
-// (registry/strays.h) counts as unreachable.
+// (registry/recovery/strays.h) counts as unreachable.
 std::vector<View> survey(const std::vector<std::string>& urls, const Security& security);
 
 // Passes a whole stream on, or cancels it. One that stalls, at either end, is UNAVAILABLE.

@@ -8,7 +8,7 @@
 
 #include "member/client.h"
 #include "proto/etcd.pb.h"
-#include "registry/keys.h"
+#include "registry/records/keys.h"
 #include "security/grpc_security.h"
 
 namespace caravan::member {

@@ -24,7 +24,7 @@
 #include "member/peer_port.h"
 #include "member/service.h"
 #include "member/upkeep.h"
-#include "registry/etcd_socket.h"
+#include "registry/store/etcd_socket.h"
 #include "security/grpc_security.h"
 
 namespace caravan::member {

@@ -5,8 +5,8 @@
 #include <fstream>
 
 #include "base/file.h"
-#include "registry/access.h"
-#include "registry/keys.h"
+#include "registry/records/access.h"
+#include "registry/records/keys.h"
 
 namespace caravan::member {
 

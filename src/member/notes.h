@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/mutex.h"
-#include "registry/stamps.h"
+#include "registry/recovery/stamps.h"
 #include "security/credentials.h"
 
 namespace caravan::member {

@@ -4,7 +4,7 @@
 
 #include "base/file.h"
 #include "member/folder.h"
-#include "registry/etcd_socket.h"
+#include "registry/store/etcd_socket.h"
 #include "security/x509.h"
 
 namespace caravan::member {

@@ -11,7 +11,7 @@
 
 #include "proto/etcd.pb.h"
 #include "proto/generation.pb.h"
-#include "registry/keys.h"
+#include "registry/records/keys.h"
 
 namespace caravan::member {
 namespace {

@@ -8,7 +8,7 @@
 
 namespace caravan::member {
 
-// How far a database has come, by the runs of registry/stamps.h.
+// How far a database has come, by the runs of registry/recovery/stamps.h.
 struct History {
   bool includes(const History& earlier) const;
 

@@ -11,7 +11,7 @@
 #include "member/options.h"
 #include "member/pages.h"
 #include "member/wal.h"
-#include "registry/etcd_socket.h"
+#include "registry/store/etcd_socket.h"
 
 namespace caravan::member {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/threads.h"
 #include "member/agreement.h"
 #include "proto/member.grpc.pb.h"
-#include "registry/generation.h"
+#include "registry/recovery/generation.h"
 #include "security/grpc_security.h"
 
 namespace caravan::member {

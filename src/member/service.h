@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "member/local_etcd.h"
-#include "registry/server.h"
+#include "registry/calls/server.h"
 
 namespace caravan::member {
 

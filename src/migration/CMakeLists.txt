@@ -1,1 +1,2 @@
-caravan_library(migration USES caravan::policy caravan::protocol caravan::transfer spdlog::spdlog)
+caravan_library(migration FOLDERS loan
+  USES caravan::policy caravan::protocol caravan::transfer spdlog::spdlog)

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "migration/borrower.h"
 #include "migration/importer.h"
+#include "migration/loan/borrower.h"
+#include "migration/loan/pulses.h"
 #include "migration/participant.h"
-#include "migration/pulses.h"
 
 namespace caravan {
 

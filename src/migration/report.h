@@ -6,8 +6,8 @@
 
 #include "base/meters.h"
 #include "migration/exporter.h"
-#include "migration/lender.h"
-#include "migration/stalls.h"
+#include "migration/loan/lender.h"
+#include "migration/loan/stalls.h"
 #include "proto/model.pb.h"
 
 namespace caravan {

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "migration/exporter.h"
-#include "migration/forwarder.h"
-#include "migration/lender.h"
+#include "migration/loan/forwarder.h"
+#include "migration/loan/lender.h"
 #include "migration/participant.h"
 #include "migration/report.h"
 

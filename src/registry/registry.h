@@ -12,8 +12,8 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "proto/records.pb.h"
-#include "registry/entries.h"
-#include "registry/store.h"
+#include "registry/records/entries.h"
+#include "registry/store/store.h"
 
 namespace caravan {
 

@@ -5,8 +5,8 @@
 #include <functional>
 #include <utility>
 
-#include "registry/etcd_testing.h"
 #include "registry/registry.h"
+#include "registry/store/etcd_testing.h"
 
 namespace caravan {
 

@@ -9,13 +9,14 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 PROCESS = "src/hypervisor/process/"
 BACKENDS = (PROCESS, "src/hypervisor/simulated/")
+AGENT = tuple(f"src/agent/{name}/" for name in ("host", "migrations", "templates", "vms"))
 INSIDES = tuple(
     f"{PROCESS}abi/{name}.h"
     for name in ("control_block", "dirty_log", "gate", "guest_region", "page_table", "read_set")
 )
 # The simulator and the fuzzers stand in for its process, and the benchmark replays it.
 MAY_SEE_INSIDES = (*BACKENDS, "src/lab/bench/", "tests/sim/", "tests/outcomes/", "tests/fuzz/")
-MAY_SEE_NONE_OF_IT = ("src/migration/", "src/agent/host/", "src/hypervisor/", "tests/boundary/")
+MAY_SEE_NONE_OF_IT = ("src/migration/", *AGENT, "src/hypervisor/", "tests/boundary/")
 
 
 @functools.cache

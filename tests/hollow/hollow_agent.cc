@@ -5,7 +5,7 @@
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
-#include "agent/host/vm_factory.h"
+#include "agent/vms/vm_factory.h"
 #include "boundary/heap_guest.h"
 #include "security/api_server.h"
 

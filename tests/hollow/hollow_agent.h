@@ -6,8 +6,8 @@
 #include "agent/daemon/data_port.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/service.h"
-#include "agent/host/reconciler.h"
-#include "agent/host/template_reports.h"
+#include "agent/templates/template_reports.h"
+#include "agent/vms/reconciler.h"
 
 namespace caravan::hollow {
 

@@ -3,7 +3,7 @@
 #include <poll.h>
 
 #include "base/threads.h"
-#include "registry/hosts_service.h"
+#include "registry/calls/hosts_service.h"
 
 namespace caravan::hollow {
 

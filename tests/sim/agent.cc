@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "agent/host/reconciler.h"
-#include "agent/host/settlement.h"
 #include "agent/host/sync_loop.h"
-#include "agent/host/template_reports.h"
+#include "agent/migrations/settlement.h"
+#include "agent/templates/template_reports.h"
+#include "agent/vms/reconciler.h"
 #include "hypervisor/process/instance.h"
 #include "sim/world.h"
 

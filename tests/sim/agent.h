@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "agent/host/host.h"
-#include "agent/host/migrations.h"
-#include "agent/host/templates.h"
+#include "agent/migrations/migrations.h"
+#include "agent/templates/templates.h"
 #include "hypervisor/process/backend.h"
 #include "sim/copy.h"
 #include "sim/scheduler.h"

@@ -1,8 +1,8 @@
 #include "sim/commands.h"
 
-#include "agent/host/quarantine.h"
-#include "agent/host/vm_factory.h"
-#include "agent/host/vms.h"
+#include "agent/vms/quarantine.h"
+#include "agent/vms/vm_factory.h"
+#include "agent/vms/vms.h"
 
 namespace caravan::sim {
 namespace {

@@ -1,6 +1,6 @@
 // What `vm delete` says must be true, whatever becomes of its write to etcd.
 
-#include "agent/host/vms.h"
+#include "agent/vms/vms.h"
 #include "base/testing.h"
 #include "sim/stage.h"
 

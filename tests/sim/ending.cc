@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "agent/host/quarantine.h"
+#include "agent/vms/quarantine.h"
 #include "sim/client.h"
 #include "sim/commands.h"
 

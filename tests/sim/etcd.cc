@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/ids.h"
-#include "registry/stamps.h"
+#include "registry/recovery/stamps.h"
 
 namespace caravan::sim {
 namespace {

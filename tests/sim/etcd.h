@@ -5,9 +5,9 @@
 #include <memory>
 #include <string>
 
-#include "registry/host_calls.h"
-#include "registry/memory_store.h"
+#include "registry/calls/host_calls.h"
 #include "registry/registry.h"
+#include "registry/store/memory_store.h"
 #include "sim/chronicle.h"
 #include "sim/members.h"
 #include "sim/scheduler.h"

@@ -1,7 +1,7 @@
 #include "sim/formats.h"
 
-#include "registry/access.h"
-#include "registry/keys.h"
+#include "registry/records/access.h"
+#include "registry/records/keys.h"
 #include "sim/machine.h"
 
 namespace caravan::sim {

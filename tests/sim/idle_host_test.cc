@@ -1,6 +1,6 @@
 // What a host that has no VMs refuses, and why.
 
-#include "agent/host/vm_factory.h"
+#include "agent/vms/vm_factory.h"
 #include "base/units.h"
 #include "sim/stage.h"
 

@@ -1,6 +1,6 @@
 // No undo takes a template's last copy, and a deletion that fails does not free its name.
 
-#include "agent/host/template_file.h"
+#include "agent/templates/template_file.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {

@@ -2,10 +2,10 @@
 
 #include <absl/strings/match.h>
 
-#include "registry/generation.h"
-#include "registry/keys.h"
-#include "registry/template_tag.h"
-#include "registry/validation.h"
+#include "registry/records/keys.h"
+#include "registry/records/template_tag.h"
+#include "registry/records/validation.h"
+#include "registry/recovery/generation.h"
 
 namespace caravan::sim {
 namespace {

@@ -1,7 +1,7 @@
 #include "sim/members.h"
 
-#include "registry/entries.h"
-#include "registry/keys.h"
+#include "registry/records/entries.h"
+#include "registry/records/keys.h"
 
 namespace caravan::sim {
 

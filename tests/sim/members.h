@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "registry/presence.h"
+#include "registry/calls/presence.h"
 #include "sim/chronicle.h"
 #include "sim/scheduler.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/host/outbound.h"
+#include "agent/migrations/outbound.h"
 #include "sim/life.h"
 #include "sim/network.h"
 

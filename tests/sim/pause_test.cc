@@ -1,6 +1,6 @@
 // What `vm pause` says of a guest that does not stop, and how its order is undone.
 
-#include "agent/host/vms.h"
+#include "agent/vms/vms.h"
 #include "base/testing.h"
 #include "sim/stage.h"
 

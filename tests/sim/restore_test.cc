@@ -1,7 +1,7 @@
 // etcd is restored under agents that run on. The seeds do that at random moments.
 
-#include "agent/host/quarantine.h"
-#include "registry/generation.h"
+#include "agent/vms/quarantine.h"
+#include "registry/recovery/generation.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {

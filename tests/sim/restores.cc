@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "agent/host/quarantine.h"
-#include "registry/generation.h"
-#include "registry/inventory.h"
+#include "agent/vms/quarantine.h"
+#include "registry/calls/inventory.h"
+#include "registry/recovery/generation.h"
 #include "sim/commands.h"
 #include "sim/liar.h"
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "proto/calls.pb.h"
-#include "registry/store.h"
+#include "registry/store/store.h"
 
 namespace caravan::sim {
 

@@ -1,9 +1,9 @@
 // A revival meets the tombstone of its VM, or the loss of etcd.
 
-#include "agent/host/dump.h"
-#include "agent/host/reconciler.h"
+#include "agent/vms/dump.h"
+#include "agent/vms/reconciler.h"
 #include "base/testing.h"
-#include "registry/keys.h"
+#include "registry/records/keys.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {

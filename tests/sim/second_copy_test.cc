@@ -1,7 +1,7 @@
 // A VM that turns out to run on another host too.
 
-#include "agent/host/quarantine.h"
-#include "registry/keys.h"
+#include "agent/vms/quarantine.h"
+#include "registry/records/keys.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {

@@ -2,8 +2,8 @@
 // time. A new VM gets the operator's latest bytes or none, for as long as some host has those
 // tagged.
 
-#include "agent/host/template_file.h"
-#include "registry/generation.h"
+#include "agent/templates/template_file.h"
+#include "registry/recovery/generation.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {

@@ -1,6 +1,6 @@
 // A host's memory, its disk and the registry agree about a template, wherever a crash falls.
 
-#include "agent/host/template_file.h"
+#include "agent/templates/template_file.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {

@@ -1,6 +1,6 @@
 // A file that cannot be read or found may be a sound last copy, and stands in for no other.
 
-#include "agent/host/template_file.h"
+#include "agent/templates/template_file.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {

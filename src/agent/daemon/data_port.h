@@ -8,7 +8,7 @@
 
 #include "agent/daemon/rivals.h"
 #include "agent/daemon/template_exchange.h"
-#include "agent/host/migrations.h"
+#include "agent/migrations/migrations.h"
 #include "base/mutex.h"
 #include "migration/transport/link.h"
 #include "migration/transport/tls.h"

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "agent/host/quarantine.h"
-#include "agent/host/settlement.h"
+#include "agent/migrations/settlement.h"
+#include "agent/vms/quarantine.h"
 
 namespace caravan {
 namespace {

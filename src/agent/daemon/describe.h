@@ -2,8 +2,8 @@
 
 // A host and its VMs, as an operator sees them. Call these without the lock.
 
-#include "agent/host/migrations.h"
-#include "agent/host/templates.h"
+#include "agent/migrations/migrations.h"
+#include "agent/templates/templates.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {

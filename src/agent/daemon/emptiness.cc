@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "registry/backoff.h"
+#include "registry/store/backoff.h"
 
 namespace caravan {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/daemon/template_exchange.h"
-#include "agent/host/migrations.h"
+#include "agent/migrations/migrations.h"
 
 namespace caravan {
 

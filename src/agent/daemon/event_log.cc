@@ -3,13 +3,13 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/host/arrived.h"
+#include "agent/migrations/arrived.h"
 #include "base/json/json.h"
 #include "base/threads.h"
 #include "base/units.h"
-#include "registry/account.h"
-#include "registry/backoff.h"
-#include "registry/entries.h"
+#include "registry/records/account.h"
+#include "registry/records/entries.h"
+#include "registry/store/backoff.h"
 
 namespace caravan {
 namespace {

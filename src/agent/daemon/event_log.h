@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/mutex.h"
-#include "registry/deed.h"
-#include "registry/host_registry.h"
+#include "registry/calls/host_registry.h"
+#include "registry/records/deed.h"
 
 namespace caravan {
 

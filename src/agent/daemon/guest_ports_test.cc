@@ -8,9 +8,9 @@
 #include <optional>
 
 #include "base/testing.h"
-#include "registry/host_calls.h"
-#include "registry/memory_store.h"
+#include "registry/calls/host_calls.h"
 #include "registry/registry_testing.h"
+#include "registry/store/memory_store.h"
 
 namespace caravan {
 namespace {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "agent/daemon/describe.h"
-#include "registry/sync.h"
+#include "registry/calls/sync.h"
 
 namespace caravan {
 namespace {

@@ -3,9 +3,9 @@
 // What an agent tells the registry, and clears out of it, without being asked.
 
 #include "agent/daemon/event_log.h"
-#include "agent/host/migrations.h"
 #include "agent/host/sync_loop.h"
-#include "agent/host/templates.h"
+#include "agent/migrations/migrations.h"
+#include "agent/templates/templates.h"
 #include "hypervisor/process/guest_ports.h"
 
 namespace caravan {

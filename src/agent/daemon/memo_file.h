@@ -5,12 +5,12 @@
 
 #include "agent/daemon/agent.h"
 #include "base/background_writer.h"
-#include "registry/host_registry.h"
+#include "registry/calls/host_registry.h"
 
 namespace caravan {
 
-// Keeps the host's memo (registry/membership.h) in its state folder, for the next agent. The disk
-// may hang or be full, and then the memo lasts only as long as this one. Thread-safe.
+// Keeps the host's memo (registry/recovery/membership.h) in its state folder, for the next agent.
+// The disk may hang or be full, and then the memo lasts only as long as this one. Thread-safe.
 class MemoFile {
  public:
   MemoFile(const AgentOptions& options, HostRegistry& registry);  // Before its first call.

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/host/migrations.h"
+#include "agent/migrations/migrations.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {

@@ -4,8 +4,8 @@
 
 #include "agent/daemon/describe.h"
 #include "agent/daemon/metrics.h"
-#include "agent/host/quarantine.h"
-#include "agent/host/settlement.h"
+#include "agent/migrations/settlement.h"
+#include "agent/vms/quarantine.h"
 #include "agent/web/scrape.h"
 
 namespace caravan {

@@ -5,7 +5,7 @@
 #include "agent/daemon/agent.h"
 #include "agent/daemon/event_log.h"
 #include "agent/daemon/own_state.h"
-#include "agent/host/migrations.h"
+#include "agent/migrations/migrations.h"
 #include "agent/web/page.h"
 #include "base/cached.h"
 

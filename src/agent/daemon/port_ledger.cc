@@ -4,7 +4,7 @@
 #include <google/protobuf/util/delimited_message_util.h>
 
 #include "base/file.h"
-#include "registry/ports.h"
+#include "registry/records/ports.h"
 
 namespace caravan {
 

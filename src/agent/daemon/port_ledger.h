@@ -5,7 +5,7 @@
 
 #include "agent/daemon/agent.h"
 #include "base/background_writer.h"
-#include "registry/host_registry.h"
+#include "registry/calls/host_registry.h"
 
 namespace caravan {
 

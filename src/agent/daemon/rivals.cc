@@ -7,9 +7,9 @@
 #include <map>
 #include <thread>
 
-#include "agent/host/reconciler.h"
+#include "agent/vms/reconciler.h"
 #include "base/threads.h"
-#include "registry/ownership.h"
+#include "registry/records/ownership.h"
 
 namespace caravan {
 namespace {

@@ -8,7 +8,7 @@
 #include "hypervisor/hypervisor.h"
 #include "migration/transport/greeting.h"
 #include "proto/rivals.pb.h"
-#include "registry/host_registry.h"
+#include "registry/calls/host_registry.h"
 
 namespace caravan {
 

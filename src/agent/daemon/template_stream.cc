@@ -4,7 +4,7 @@
 #include <bit>
 #include <thread>
 
-#include "agent/host/template_file.h"
+#include "agent/templates/template_file.h"
 #include "migration/protocol/timing.h"
 #include "migration/transport/pacer.h"
 #include "proto/templates.pb.h"

@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "agent/host/templates.h"
+#include "agent/templates/templates.h"
 #include "migration/transport/greeting.h"
 
 namespace caravan {

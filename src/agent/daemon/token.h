@@ -13,7 +13,7 @@
 
 #include "agent/daemon/agent.h"
 #include "hypervisor/process/search.h"
-#include "registry/host_registry.h"
+#include "registry/calls/host_registry.h"
 
 namespace caravan {
 

@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "base/testing.h"
-#include "registry/host_calls.h"
-#include "registry/memory_store.h"
+#include "registry/calls/host_calls.h"
 #include "registry/registry_testing.h"
+#include "registry/store/memory_store.h"
 
 namespace caravan {
 namespace {

@@ -13,7 +13,7 @@
 #include "hypervisor/host_lock.h"
 #include "hypervisor/hypervisor.h"
 #include "proto/model.pb.h"
-#include "registry/host_registry.h"
+#include "registry/calls/host_registry.h"
 #include "security/credentials.h"
 
 namespace caravan {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "agent/host/host.h"
-#include "registry/backoff.h"
+#include "registry/store/backoff.h"
 
 namespace caravan {
 

@@ -6,7 +6,7 @@
 #include "agent/web/files.h"
 #include "base/ids.h"
 #include "base/json/json.h"
-#include "registry/entries.h"
+#include "registry/records/entries.h"
 
 namespace caravan {
 namespace {

@@ -15,7 +15,7 @@
 #include "base/status.h"
 #include "control/client/deadline.h"
 #include "proto/agent.grpc.pb.h"
-#include "registry/receipts.h"
+#include "registry/store/receipts.h"
 #include "security/credentials.h"
 
 namespace caravan {

@@ -6,7 +6,7 @@
 
 #include "base/testing.h"
 #include "control/client/client.h"
-#include "registry/memory_store.h"
+#include "registry/store/memory_store.h"
 
 namespace caravan {
 namespace {

@@ -10,8 +10,8 @@
 #include "base/random.h"
 #include "control/client/parallel.h"
 #include "hypervisor/simulated/scenario/layout.h"
-#include "registry/keys.h"
-#include "registry/ownership.h"
+#include "registry/records/keys.h"
+#include "registry/records/ownership.h"
 
 namespace caravan {
 namespace {

@@ -4,9 +4,9 @@
 #include <thread>
 
 #include "control/client/parallel.h"
-#include "registry/access.h"
-#include "registry/generation.h"
-#include "registry/keys.h"
+#include "registry/records/access.h"
+#include "registry/records/keys.h"
+#include "registry/recovery/generation.h"
 #include "security/grpc_security.h"
 
 namespace caravan {

@@ -5,9 +5,9 @@
 
 #include "base/mutex.h"
 #include "control/client/persons_store.h"
-#include "registry/access.h"
-#include "registry/etcd_store.h"
-#include "registry/generation.h"
+#include "registry/records/access.h"
+#include "registry/recovery/generation.h"
+#include "registry/store/etcd_store.h"
 #include "security/grpc_security.h"
 
 namespace caravan {

@@ -6,9 +6,9 @@
 #include "base/status.h"
 #include "control/client/agent_client.h"
 #include "control/client/settings.h"
-#include "registry/events.h"
-#include "registry/receipts.h"
+#include "registry/records/events.h"
 #include "registry/registry.h"
+#include "registry/store/receipts.h"
 #include "security/credentials.h"
 
 namespace caravan {

@@ -15,7 +15,7 @@
 #include "control/client/templates.h"
 #include "control/client/unsettled.h"
 #include "control/client/vms.h"
-#include "registry/memory_store.h"
+#include "registry/store/memory_store.h"
 
 namespace caravan {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "registry/entries.h"
+#include "registry/records/entries.h"
 
 namespace caravan {
 namespace {

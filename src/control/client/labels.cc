@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "registry/access.h"
-#include "registry/keys.h"
+#include "registry/records/access.h"
+#include "registry/records/keys.h"
 
 namespace caravan {
 namespace {

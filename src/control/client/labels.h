@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "proto/records.pb.h"
-#include "registry/store.h"
+#include "registry/store/store.h"
 
 namespace caravan {
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "control/client/sightings.h"
-#include "registry/access.h"
-#include "registry/inventory.h"
-#include "registry/keys.h"
+#include "registry/calls/inventory.h"
+#include "registry/records/access.h"
+#include "registry/records/keys.h"
 
 namespace caravan {
 

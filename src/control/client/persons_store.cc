@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "registry/keys.h"
+#include "registry/records/keys.h"
 
 namespace caravan {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "registry/store.h"
+#include "registry/store/store.h"
 #include "security/credentials.h"
 
 namespace caravan {

@@ -11,13 +11,13 @@
 #include "control/client/namesakes.h"
 #include "control/client/sightings.h"
 #include "control/client/templates.h"
-#include "registry/access.h"
-#include "registry/generation.h"
-#include "registry/guarded_store.h"
-#include "registry/host_removal.h"
-#include "registry/inventory.h"
-#include "registry/keys.h"
-#include "registry/roll_call.h"
+#include "registry/calls/inventory.h"
+#include "registry/records/access.h"
+#include "registry/records/host_removal.h"
+#include "registry/records/keys.h"
+#include "registry/recovery/generation.h"
+#include "registry/recovery/roll_call.h"
+#include "registry/store/guarded_store.h"
 
 namespace caravan {
 namespace {

@@ -4,11 +4,11 @@
 #include "control/client/copies.h"
 #include "control/client/sightings.h"
 #include "control/client/vms.h"
-#include "registry/access.h"
-#include "registry/generation.h"
-#include "registry/inventory.h"
-#include "registry/keys.h"
-#include "registry/marks.h"
+#include "registry/calls/inventory.h"
+#include "registry/records/access.h"
+#include "registry/records/keys.h"
+#include "registry/records/marks.h"
+#include "registry/recovery/generation.h"
 
 namespace caravan {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <set>
 
-#include "registry/generation.h"
-#include "registry/inventory.h"
-#include "registry/ownership.h"
+#include "registry/calls/inventory.h"
+#include "registry/records/ownership.h"
+#include "registry/recovery/generation.h"
 
 namespace caravan {
 namespace {

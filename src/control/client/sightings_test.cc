@@ -1,6 +1,6 @@
 #include "control/client/sightings.h"
 
-#include "registry/keys.h"
+#include "registry/records/keys.h"
 #include "registry/registry_testing.h"
 
 namespace caravan {

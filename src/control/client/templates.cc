@@ -6,9 +6,9 @@
 
 #include "control/client/first_of.h"
 #include "control/client/parallel.h"
-#include "registry/generation.h"
-#include "registry/keys.h"
-#include "registry/ownership.h"
+#include "registry/records/keys.h"
+#include "registry/records/ownership.h"
+#include "registry/recovery/generation.h"
 
 namespace caravan {
 namespace {

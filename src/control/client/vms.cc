@@ -9,11 +9,11 @@
 #include "base/random.h"
 #include "control/client/parallel.h"
 #include "control/client/sightings.h"
-#include "registry/access.h"
-#include "registry/deletion.h"
-#include "registry/generation.h"
-#include "registry/keys.h"
-#include "registry/marks.h"
+#include "registry/records/access.h"
+#include "registry/records/deletion.h"
+#include "registry/records/keys.h"
+#include "registry/records/marks.h"
+#include "registry/recovery/generation.h"
 
 namespace caravan {
 namespace {

@@ -1,0 +1,65 @@
+#pragma once
+
+// A template as a file. The first page holds an api::TemplateFile, after two bytes of length. The
+// template's pages follow, with holes for zeros, unless it is generated: then its recipe is enough.
+// Call everything here without the host's lock.
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include <map>
+#include "agent/host/folder.h"
+#include "agent/templates/template_image.h"
+
+namespace caravan {
+
+struct TemplateFile {
+  enum class State {
+    kUnchecked,  // Only its first page has been read.
+    kSound,
+    kDamaged,     // Its bytes have been read, and were wrong.
+    kUnreadable,  // It could not be read or found, so it may be sound.
+  };
+
+  bool usable() const { return state == State::kUnchecked || state == State::kSound; }
+  bool has_label() const { return label.header().pages() > 0; }
+  // A look at the file has failed.
+  void note_failure(const Status& why);
+  // NAME@DIGEST, or NAME@DIGEST~untagged.
+  std::string proper_name() const;
+
+  // Nothing that it says can be trusted before its digest has been checked.
+  api::TemplateFile label;
+  std::string name;    // In its folder. It differs from the proper one until it has been renamed.
+  bool tagged = true;  // False once an operator has given the template's name to other bytes.
+  State state = State::kUnchecked;
+  std::string problem;  // For the operator: why it is not in memory.
+};
+
+TemplateIdentity identity_of(const api::TemplateFile& label);
+api::TemplateFile label_of(const TemplateIdentity& identity);
+
+// The names of a folder's files, by template, with those that release 0.1.0 has named.
+using TemplateListing = std::map<std::string, std::vector<std::string>>;
+Result<TemplateListing> list_template_files(Folder& folder);
+// Reads the labels of one template's files, and gives those their proper names. No two of the
+// result have the same digest.
+std::vector<TemplateFile> find_template_files(Folder& folder, std::span<const std::string> names);
+
+// `frames` has one for each page, and the caller keeps them from changing.
+Result<TemplateFile> write_template_file(Folder& folder, const api::TemplateFile& label,
+                                         const Arena& arena, std::span<const FrameId> frames);
+
+TemplateImage template_image_in(Folder& folder, const TemplateFile& file);
+// Reads what is left of `image`. DATA_LOSS unless it had that digest.
+Status check_digest(TemplateImage& image, const std::string& digest);
+
+// Whether the file still has its label and its last page. It reads nothing else.
+Status glance_at_template_file(Folder& folder, const TemplateFile& file);
+// Whether the disk has its label and those bytes. `progress` is called for each slice, and may end
+// it.
+Status check_template_file(Folder& folder, const TemplateFile& file,
+                           const std::function<Status()>& progress);
+
+}  // namespace caravan

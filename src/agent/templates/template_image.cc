@@ -1,0 +1,154 @@
+#include "agent/templates/template_image.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "migration/transfer/message.h"
+
+namespace caravan {
+namespace {
+
+bool holds(const Host& host, FrameId frame, std::span<const std::byte> bytes) {
+  return std::memcmp(host.store().arena().read(frame).data(), bytes.data(), kPageBytes) == 0;
+}
+
+// Pins a frame for the template's next page, and returns it if it has yet to be filled, or else the
+// zero frame. Empty if there is none to be had.
+std::optional<FrameId> pin_page(const Host& host, const TemplateIdentity& known,
+                                std::span<const std::byte> page, Pins& frames,
+                                Reservation& reservation) {
+  const FramesLocked locked(host.store());
+  const TemplateIndex::Entry* const here = host.store().templates().find(known);
+  const FrameId existing = here != nullptr ? here->frames.slots()[frames.size()] : kZeroFrame;
+  for (const FrameId frame : {kZeroFrame, existing}) {
+    if (!holds(host, frame, page)) continue;
+    frames.add(frame);
+    return kZeroFrame;
+  }
+  return frames.add_new(reservation);
+}
+
+void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::string& slice) {
+  const auto bytes = std::as_writable_bytes(std::span(slice));
+  for (uint32_t i = 0; i < bytes.size() / kPageBytes; ++i) {
+    generate_template_page(recipe.seed(), recipe.zero_fraction(), first + i,
+                           bytes.subspan(i * kPageBytes, kPageBytes));
+  }
+}
+
+}  // namespace
+
+Status check_header(const TemplateHeader& header) {
+  RETURN_IF_ERROR(check_name("template", header.name()));
+  if (header.pages() == 0 || header.pages() > kMaxGuestPages) {
+    return invalid("a template has 1 to {} pages, not {}", kMaxGuestPages, header.pages());
+  }
+  if (const double zeros = header.generated().zero_fraction(); !(zeros >= 0 && zeros <= 1)) {
+    return invalid("the zero fraction must be between 0 and 1, not {}", zeros);
+  }
+  return ok();
+}
+
+TemplateImage::TemplateImage(TemplateHeader header, Reader read)
+    : header_(std::move(header)), read_(std::move(read)) {}
+
+Result<std::span<const std::byte>> TemplateImage::next() {
+  slice_.resize(std::min<uint64_t>(kSlicePages, header_.pages() - page_) * kPageBytes);
+  if (header_.has_generated()) {
+    generate(header_.generated(), page_, slice_);
+  } else {
+    RETURN_IF_ERROR(read_(page_, slice_));
+  }
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(slice_));
+  if (bytes.empty() || bytes.size() % kPageBytes != 0 ||
+      page_ + bytes.size() / kPageBytes > header_.pages()) {
+    return invalid("a template's bytes must come in whole pages, {} in all", header_.pages());
+  }
+  digest_.add(bytes);
+  page_ += bytes.size() / kPageBytes;
+  return bytes;
+}
+
+Result<std::string> TemplateImage::digest() {
+  while (page_ < header_.pages()) RETURN_IF_ERROR(next().status());
+  return digest_.finish();
+}
+
+void read_frames(const Host& host, std::span<const FrameId> frames, std::string& slice) {
+  for (size_t i = 0; i < slice.size() / kPageBytes; ++i)
+    std::memcpy(&slice[i * kPageBytes], host.store().arena().read(frames[i]).data(), kPageBytes);
+}
+
+TemplateImage template_image_of(const Host& host, std::span<const FrameId> frames) {
+  TemplateHeader header;
+  header.set_pages(frames.size());
+  return {header, [&host, frames](uint32_t page, std::string& slice) {
+            read_frames(host, frames.subspan(page), slice);
+            return ok();
+          }};
+}
+
+void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) {
+  frames.reserve(identity.pages);
+  for (; frames.size() < identity.pages; host.lock.yield()) {
+    const FramesLocked locked(host.store());
+    const TemplateIndex::Entry* const here = host.store().templates().find(identity);
+    const size_t end = std::min<size_t>(frames.size() + kSliceEntries, identity.pages);
+    while (frames.size() < end)
+      frames.add(here != nullptr ? here->frames.slots()[frames.size()] : kZeroFrame);
+  }
+}
+
+Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
+                       Pins& frames) {
+  Reservation unreserved(host.store());
+  while (frames.size() < known.pages) {
+    Result<std::span<const std::byte>> bytes;
+    host.lock.unlocked([&] { bytes = image.next(); });
+    RETURN_IF_ERROR(bytes.status());
+
+    std::vector<FrameId> to_fill(bytes->size() / kPageBytes);
+    for (size_t i = 0; i < to_fill.size(); ++i) {
+      const std::optional<FrameId> fresh =
+          pin_page(host, known, bytes->subspan(i * kPageBytes, kPageBytes), frames, unreserved);
+      if (!fresh) {
+        frames.drop(frames.size());
+        return host.out_of_memory(fmt::format("template {}", known.name), known.pages);
+      }
+      to_fill[i] = *fresh;
+    }
+    host.lock.unlocked([&] { host.store().arena().copy_in(to_fill, *bytes); });
+  }
+  return ok();
+}
+
+Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames) {
+  const FramesLocked locked(host.store());
+  TemplateIndex& index = host.store().templates();
+  const std::optional<TemplateSlot> slot = index.open(identity);
+  if (slot && index.held(*slot)) return ok();
+  if (!slot || index.count_held() >= TemplateIndex::kMaxHeld) {
+    return error(Code::kResourceExhausted,
+                 "host {} has {} templates, which is the most; delete one", host.name(),
+                 slot ? TemplateIndex::kMaxHeld : TemplateIndex::kMaxTemplates);
+  }
+  const TemplateIndex::Entry& entry = index.entries().at(*slot);
+  for (uint32_t page = 0; page < identity.pages; ++page) {
+    const FrameId indexed = entry.frames[PageNumber{page}];
+    if (indexed != frames[page] && !holds(host, indexed, host.store().arena().read(frames[page])))
+      index.erase(indexed);
+    if (frames[page] != kZeroFrame) index.insert({*slot, PageNumber{page}}, frames[page]);
+  }
+  for (const FrameId frame : entry.frames.slots()) host.store().retain(frame);
+  index.set_held(*slot, true);
+  return ok();
+}
+
+void release_template(Host& host, TemplateSlot slot) {
+  const FramesLocked locked(host.store());
+  TemplateIndex& index = host.store().templates();
+  index.set_held(slot, false);
+  for (const FrameId frame : index.entries().at(slot).frames.slots()) host.store().release(frame);
+}
+
+}  // namespace caravan

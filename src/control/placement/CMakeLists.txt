@@ -1,0 +1,1 @@
+caravan_library(placement USES caravan::client caravan::fleet_proto caravan::json)

@@ -1,0 +1,1 @@
+caravan_library(roll USES caravan::placement absl::time)

@@ -1,0 +1,90 @@
+#pragma once
+
+// The migrations that one step of a roll starts or waits for.
+//
+// A roll stores the id of each of its own before that can start, and starts no other for that host
+// until it has seen the first one end. So whoever reads the roll knows what may be under way.
+
+#include <atomic>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/mutex.h"
+#include "base/notifier.h"
+#include "control/client/client.h"
+#include "control/placement/drain.h"
+#include "control/placement/verdict.h"
+#include "proto/fleet.pb.h"
+
+namespace caravan {
+
+// What the runner wants of the tasks that are under way.
+enum class Directive {
+  kGoOn,
+  kCancel,  // Abort the roll's migrations.
+  kLeave,   // Return soon, and leave them running for the next runner.
+};
+
+inline Status called_off() { return error(Code::kCancelled, "it was called off"); }
+
+// The step's task calls these in its own thread, and each blocks.
+class RollMoves {
+ public:
+  // `runner` is signalled when there is something to store.
+  RollMoves(Client client, const api::RollHost& host, const std::atomic<Directive>& directive,
+            Notifier& runner);
+
+  // Sees to its end the migration that an earlier attempt or runner has left, if there is one. It
+  // gives the errors of `check_ended_safely`, and DATA_LOSS if its source has lost VMs of it.
+  Status finish_earlier(const api::MigrationOptions& options);
+  // An error that `is_unsettled` if the latest look left the fate of such VMs open.
+  Status check_accounted_for() const;
+  // OK if the migration that `start` makes has committed, and ABORTED if it has aborted. `start`
+  // must pass its argument on, and may be refused any number of times first.
+  Status carry_out(const std::string& source, const api::MigrationOptions& options,
+                   const std::function<Result<api::Migration>(const DrainOrder&)>& start);
+  // Waits until no migration of anybody's can take VMs from the host or bring it any. It cancels
+  // none.
+  Status await_quiet(const api::MigrationOptions& options);
+  // Of the latest of the roll's own that it has followed.
+  const std::string& destination() const { return destination_; }
+
+  // The runner calls these, in its thread. The first puts into the host's record what is to be
+  // stored, and the second follows once a record has been.
+  void write_to(api::RollHost& host) const;
+  void note_stored(const api::RollHost& host);
+  // Whether the migration in that record has ended, and it is known what became of its VMs.
+  bool is_done_with_it() const;
+
+ private:
+  enum class Whose { kOwn, kAnothers };
+
+  bool has_seen_the_end() const;
+  Status account_for(const api::Migration& status);
+  Status announce(const std::string& source, api::StartMigrationRequest& request);
+  Result<api::Migration> settle(const api::MigrationOptions& options);
+  Result<api::Migration> see_through(api::Migration status, Whose whose,
+                                     const api::MigrationOptions& options);
+  Result<api::Migration> look_up(const api::Migration& known, Whose whose) const;
+  bool is_wanted(Whose whose) const;
+  void say(const std::string& waits_for);
+
+  const Client client_;
+  const std::string host_;
+  const std::atomic<Directive>& directive_;
+  Notifier& runner_;
+  Notifier stored_;
+  std::string destination_;
+
+  mutable Mutex mutex_;
+  std::string id_ GUARDED_BY(mutex_);  // Of the latest of the roll's own.
+  std::string source_ GUARDED_BY(mutex_);
+  bool ended_ GUARDED_BY(mutex_);
+  bool accounted_for_ GUARDED_BY(mutex_);
+  std::vector<std::string> unknown_vms_ GUARDED_BY(mutex_);
+  std::string stored_id_ GUARDED_BY(mutex_);
+  std::string waits_for_ GUARDED_BY(mutex_);
+};
+
+}  // namespace caravan

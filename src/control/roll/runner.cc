@@ -1,0 +1,432 @@
+#include "control/roll/runner.h"
+
+#include <google/protobuf/util/message_differencer.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <thread>
+
+#include "base/mutex.h"
+#include "base/process.h"
+#include "base/random.h"
+#include "base/threads.h"
+#include "control/client/hosts.h"
+#include "control/client/parallel.h"
+#include "control/placement/outages.h"
+#include "control/placement/polling.h"
+#include "control/roll/cordon.h"
+#include "control/roll/doubling_store.h"
+#include "control/roll/fleet_view.h"
+#include "control/roll/hook.h"
+#include "control/roll/host_task.h"
+#include "control/roll/roll_store.h"
+#include "control/roll/schedule.h"
+#include "control/roll/standby.h"
+#include "control/roll/stocking.h"
+#include "control/roll/window.h"
+
+namespace caravan {
+namespace {
+
+using api::RollHost;
+using google::protobuf::util::MessageDifferencer;
+
+constexpr Duration kPollInterval = 250ms;
+// After an outage of the registry, for the agents to reach it and for the runner to see that.
+constexpr Duration kTimeToRejoin = 15s;
+
+static_assert(2 * kMostTurnsAtOnce + kMostIdleChanges <= kMostHostsAtOnce);
+
+// Unique, and tells an operator where to look.
+std::string runner_name() {
+  std::array<char, 256> machine{};
+  ::gethostname(machine.data(), machine.size() - 1);
+  return fmt::format("{}:{}:{:08x}", machine.data(), ::getpid(), fresh_seed() >> 32);
+}
+
+// The hook may reboot the host, and what was `seen` of it is what its return is held against.
+Status check_ready_for_hook(const std::string& name, const std::vector<api::Host>& seen) {
+  const auto host = std::ranges::find(seen, name, &api::Host::name);
+  if (host == seen.end() || host->state() == api::Host::UNREACHABLE)
+    return error(Code::kUnavailable, "it is unreachable");
+  for (const api::Template& image : host->templates()) {
+    if (image.held() && !image.on_disk())
+      return error(Code::kFailedPrecondition, "template {}: {}", image.name(), image.problem());
+  }
+  return ok();
+}
+
+// An agent does not know which names are conflicted.
+Status mark_conflicts(const Client& client, std::vector<api::Host>& seen) {
+  ASSIGN_OR_RETURN(const auto conflicted, client.registry().conflicted_templates());
+  for (api::Host& host : seen) {
+    for (api::Template& image : *host.mutable_templates())
+      image.set_conflicted(std::ranges::count(conflicted, image.name()) > 0);
+  }
+  return ok();
+}
+
+bool is_open_now(const std::string& window) {
+  const Result<Window> parsed = Window::parse(window);
+  const int64_t now_ms = unix_ms();
+  return parsed.ok() && parsed->opens_at(now_ms) == now_ms;
+}
+
+// One process's term as the runner. Each host that is under way has a thread for its task; all
+// else happens in the thread that calls `run`.
+class Runner {
+ public:
+  Runner(const Client& client, const RunnerOptions& options)
+      : outages_(client), options_(options) {}
+  Runner(const Runner&) = delete;
+  Runner& operator=(const Runner&) = delete;
+  ~Runner() { directive_ = Directive::kLeave; }
+
+  // Until the roll is over, another runner has it, or this one has left. It outlasts etcd's
+  // outages.
+  Status run() {
+    for (bool more = true; more; ended_.wait(kPollInterval)) {
+      const Result<bool> stepped = step();
+      if (!stepped.ok() && (!absl::IsUnavailable(stepped.status()) || options_.leaving))
+        return stepped.status();
+      if (!stepped.ok()) options_.log.say(options_.roll.id(), message_of(stepped.status()));
+      more = stepped.value_or(true);
+      if (!more) ended_.close();
+    }
+    return ok();
+  }
+
+ private:
+  struct Ending {
+    RollHost::Step step;
+    Status result;
+    std::vector<api::Host> seen;  // Its host and the other ends of its moves, afterwards.
+    std::vector<std::string> hook_output;
+    int64_t hook_began_ms = 0;
+    int64_t hook_ended_ms = 0;
+    bool put_off = false;
+    std::string earlier_hook;                   // Why none was run, if one may still be running.
+    std::optional<api::RollOptions> judged_by;  // Of a return: the options as they then were.
+  };
+
+  // Returns whether there is more to do.
+  Result<bool> step() {
+    RETURN_IF_ERROR(catch_up());
+    const api::Roll& roll = stored_.roll;
+    if (is_over(roll)) return false;
+    RETURN_IF_ERROR(check_as_ordered());
+    if (in_charge_ && roll.runner() != name_) return false;
+    RETURN_IF_ERROR(view_.refresh(roll));
+
+    const bool leaving = options_.leaving;
+    directive_ = leaving                                 ? Directive::kLeave
+                 : roll.state() == api::Roll::CANCELLING ? Directive::kCancel
+                                                         : Directive::kGoOn;
+    MutexLock lock(mutex_);
+    roll_options_ = roll.options();
+    const std::map<std::string, Ending> endings(
+        endings_.begin(), std::ranges::next(endings_.begin(), kMostTurnsAtOnce, endings_.end()));
+    lock.unlock();
+
+    api::Roll next = decide(endings, leaving);
+    RETURN_IF_ERROR(mixes_.take_error());
+    RETURN_IF_ERROR(convert_lodgers(client_, next));
+    defer_surplus(roll, next);
+    // Hosts that this write begins, and not those that are taken over.
+    std::set<std::string> fresh;
+    for (int i = 0; i < next.hosts_size(); ++i) {
+      const std::string& name = next.hosts(i).name();
+      if (is_moving(next.hosts(i)) && (!is_moving(roll.hosts(i)) || endings.contains(name)))
+        fresh.insert(name);
+    }
+    ASSIGN_OR_RETURN(const bool stored, store(std::move(next)));
+    if (!stored) return true;
+    in_charge_ = true;
+    if (is_over(roll)) forget_parted(client_, stored_).IgnoreError();  // It only trims reports.
+    for (auto& [host, moves] : moves_) moves.note_stored(*find_host(stored_.roll, host));
+    // Hosts whose own agents have just said, under their certificates, that they are empty.
+    std::set<std::string> emptied;
+    for (const auto& [host, ending] : endings) {
+      tasks_.erase(host);
+      moves_.erase(host);
+      if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
+      const MutexLock locked(mutex_);
+      endings_.erase(host);
+    }
+    if (std::max(std::ssize(endings), std::ssize(fresh)) >= kMostTurnsAtOnce) ended_.signal();
+    if (leaving) return !tasks_.empty();
+    for (const RollHost& host : roll.hosts()) {
+      if (is_under_way(host) && !tasks_.contains(host.name()))
+        start_task(host, emptied.contains(host.name()), fresh.contains(host.name()));
+    }
+    stocker_.stock_waiting_spares(roll, view_.rules);
+    return !is_over(roll);
+  }
+
+  Status catch_up() {
+    ASSIGN_OR_RETURN(const bool changed, has_changed(client_.store(), stored_));
+    if (!changed && stored_.revision != Revision::kNone) return ok();
+    ASSIGN_OR_RETURN(StoredRoll found, read_roll(client_.store(), options_.roll.id()));
+    // What this runner's tasks have done since would be taken for the earlier steps' endings.
+    if (found.roll.writes() < stored_.roll.writes() && in_charge_) {
+      return error(Code::kDataLoss,
+                   "roll {} has gone back to an earlier state, so etcd must have been restored; "
+                   "see docs/etcd.md",
+                   found.roll.id());
+    }
+    stored_ = std::move(found);
+    options_.log.count(stored_.roll);
+    view_.doubt_rules();  // An operator who retries a host may just have deleted its rule.
+    mixes_.doubt();
+    return ok();
+  }
+
+  Status check_as_ordered() const {
+    const api::Roll& roll = stored_.roll;
+    if (!options_.hook || plan_of(roll) == plan_) return ok();
+    api::Roll amended = options_.roll;
+    *amended.mutable_options() = roll.options();
+    if (plan_of(amended) == plan_of(roll) && roll.options().exec() == *options_.hook) return ok();
+    return error(Code::kDataLoss, "another operator has rewritten the hosts or the hook of roll {}",
+                 roll.id());
+  }
+
+  api::Roll decide(const std::map<std::string, Ending>& endings, bool leaving) {
+    api::Roll next = stored_.roll;
+    if (next.runner() != name_) {
+      take_over(next, name_);
+      // The seal tells whose the runner is.
+      if (options_.hook) next.set_seal(seal_of(next, client_.security()));
+    }
+    for (const auto& [name, moves] : moves_) moves.write_to(*find_host(next, name));
+    for (const auto& [name, ending] : endings) {
+      for (const api::Host& host : ending.seen) view_.note_seen(host);
+      mixes_.doubt();
+      RollHost& member = *find_host(next, name);
+      // Whoever cancels the roll is told how it has ended.
+      if (moves_.at(name).is_done_with_it() && !is_called_off(next) && !leaving) {
+        member.clear_migration();
+        member.clear_migration_source();
+      }
+      // The next turn may come before the rules are read again.
+      if (ending.step == RollHost::DRAINING && ending.result.ok() && ending.seen.size() > 1)
+        view_.rules.move_all(name, ending.seen.back().name());
+      // Its hook was not started, so it is as if the drain had ended so.
+      if (ending.step == RollHost::DRAINING && member.step() == RollHost::SERVICING)
+        member.set_step(RollHost::DRAINING);
+      if (!ending.earlier_hook.empty()) {
+        note_earlier_hook(next, name, ending.earlier_hook);
+        continue;
+      }
+      // The host is then waited for again. The write fails if they have changed once more.
+      if (ending.judged_by && !MessageDifferencer::Equals(*ending.judged_by, next.options()))
+        continue;
+      if (ending.put_off) put_off(next, name);
+      // One who leaves records only how hooks ended. The next runner does the other steps again.
+      if (ending.put_off || (leaving && ending.step != RollHost::SERVICING)) continue;
+      end_step(next, view_.fleet.at(name), ending.result, unix_ms());
+      if (ending.step != RollHost::SERVICING) continue;
+      member.set_hook_began_unix_ms(ending.hook_began_ms);
+      member.set_hook_ended_unix_ms(ending.hook_ended_ms);
+      if (!ending.result.ok())
+        member.mutable_hook_output()->Assign(ending.hook_output.begin(), ending.hook_output.end());
+    }
+    for (const std::string& name : view_.deleted) excuse_deleted(next, name, unix_ms());
+    note_cordons(next);
+    if (leaving) return next;
+    if (const uint64_t silences = outages_.silences();
+        std::exchange(silences_, silences) != silences)
+      rejoined_by_ms_ = unix_ms() + kTimeToRejoin / 1ms;
+    excuse_absences(next, view_.fleet, rejoined_by_ms_, unix_ms());
+    const auto go_on = [&] {
+      return advance(next, view_.fleet, view_.rules, unix_ms(), &view_.surveys,
+                     [&] { return mixes_.look(next); });
+    };
+    if (const std::vector<std::string> doubtful = go_on(); !doubtful.empty()) {
+      view_.survey(doubtful);
+      go_on();
+    }
+    return next;
+  }
+
+  // A host that has just returned is the next destination, before the registry shows it as ready.
+  void note_cordons(const api::Roll& next) {
+    for (int i = 0; i < next.hosts_size(); ++i) {
+      const RollHost& member = next.hosts(i);
+      api::Host& host = view_.fleet.at(member.name());
+      const bool released = stored_.roll.hosts(i).cordoned() && !member.cordoned() &&
+                            (host.cordoned_by().ends_with(next.id()) ||
+                             (member.step() == RollHost::DONE && has_only_a_rolls_cordon(host)));
+      if (released && host.state() == api::Host::CORDONED) host.set_state(api::Host::READY);
+    }
+  }
+
+  // False if somebody else changed the roll first. It insists on knowing, because a runner that
+  // forgot a write of its own would take the next step's ending for the last one's.
+  Result<bool> store(api::Roll next) {
+    if (MessageDifferencer::Equals(next, stored_.roll)) return true;
+    next.set_advances(next.advances() + 1);
+    while (true) {
+      Result<StoredRoll> after = try_store(next);
+      if (absl::IsUnavailable(after.status()) && !options_.leaving) continue;
+      RETURN_IF_ERROR(after.status());
+      if (after->roll.runner() != name_ || after->roll.advances() != next.advances()) return false;
+      options_.log.say_changes(stored_.roll, next);
+      client_.record(endings_between(stored_.roll, next)).IgnoreError();  // Its log has them.
+      stored_ = *std::move(after);
+      return true;
+    }
+  }
+
+  Result<StoredRoll> try_store(const api::Roll& next) {
+    ASSIGN_OR_RETURN(std::optional<StoredRoll> written, write_roll(client_, stored_, next));
+    if (written) return *std::move(written);
+    return read_roll(client_.store(), next.id());
+  }
+
+  void start_task(const RollHost& host, bool emptied, bool fresh) {
+    const auto options = [this] {
+      const MutexLock lock(mutex_);
+      return roll_options_;
+    };
+    RollMoves& moves =
+        moves_.try_emplace(host.name(), client_, host, directive_, ended_).first->second;
+    HostTask task{client_, stored_.roll.id(), name_, options, host, directive_, moves};
+    std::shared_ptr<Stocking> stocking;
+    if (host.step() == RollHost::DRAINING) stocking = stocker_.before_drain(stored_.roll, host);
+    tasks_[host.name()] =
+        own_thread([this, task, emptied, fresh, stocking = std::move(stocking)]() mutable {
+          while (stocking && !stocking->over() && directive_ == Directive::kGoOn)
+            std::this_thread::sleep_for(10ms);
+          stocking.reset();
+          // The write that began the host may have been held up for any length of time.
+          Ending ending = fresh && !is_open_now(task.options().window())
+                              ? Ending{.step = task.host.step(), .put_off = true}
+                          : task.host.step() == RollHost::SERVICING ? service(task, emptied)
+                          : is_moving(task.host) ? despite_outages([&] { return perform(task); })
+                                                 : perform(task);
+          const MutexLock lock(mutex_);
+          endings_[task.host.name()] = std::move(ending);
+          ended_.signal();
+        });
+  }
+
+  // A failure for which a silent registry may be to blame is not the host's, so the work is done
+  // again once that answers. How a migration has ended is known in any case.
+  Ending despite_outages(const std::function<Ending()>& work) const {
+    while (true) {
+      const uint64_t silences = outages_.silences();
+      Ending ending = work();
+      if (ending.result.ok() || absl::IsAborted(ending.result) || absl::IsDataLoss(ending.result))
+        return ending;
+      for (Poll poll; directive_ == Directive::kGoOn; poll.pause()) {
+        if (!absl::IsUnavailable(read_roll_head(client_.store(), options_.roll.id()).status()))
+          break;
+      }
+      if (outages_.silences() == silences || directive_ != Directive::kGoOn) return ending;
+    }
+  }
+
+  // etcd's word is not enough for a hook, which may reboot its host.
+  Ending service(const HostTask& task, bool emptied) const {
+    const std::string& host = task.host.name();
+    constexpr RollHost::Step kStep = RollHost::SERVICING;
+    if (!options_.hook) return {kStep, error(Code::kCancelled, "the roll was cancelled")};
+    if (!emptied) {
+      return {kStep, error(Code::kDataLoss,
+                           "etcd says that it is drained, but this runner did not drain it")};
+    }
+    Result<std::string> earlier;
+    const Ending cleared = despite_outages([&] {
+      earlier = task.clear_for_hook();
+      return Ending{RollHost::DRAINING, earlier.status()};
+    });
+    if (!earlier.ok()) return cleared;
+    if (!earlier->empty()) return {.step = kStep, .earlier_hook = *earlier};
+    const int64_t began_ms = unix_ms();
+    auto [result, lines] = run_hook(
+        *options_.hook, host, [&] { return hook_timeout(task.options()); },
+        [&](const std::string& line) { options_.log.quote_hook(host, line); });
+    const int64_t ended_ms = unix_ms();
+    // A reboot that it has ordered is a part of it, so the host then notes its end on its return.
+    const bool goes_on =
+        result.ok() ? task.options().expect_restart() : absl::IsDeadlineExceeded(result);
+    if (!goes_on) task.end_hook();
+    return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
+  }
+
+  static Ending await_return(const HostTask& task) {
+    Ending ending{RollHost::RETURNING};
+    HostTask noting = task;
+    noting.options = [&] { return ending.judged_by.emplace(task.options()); };
+    ending.result = noting.await_return();
+    return ending;
+  }
+
+  Ending perform(const HostTask& task) const {
+    const RollHost& host = task.host;
+    // Kept so that all of the task's calls share a connection.
+    const Result<AgentClient> agent = client_.agent(host.name());
+    const bool draining = host.step() == RollHost::DRAINING;
+    std::vector involved = {host.name()};
+    if (host.step() == RollHost::REFILLING) involved.push_back(host.refill_source());
+    Ending ending = is_moving(host)
+                        ? Ending{host.step(), draining ? task.empty_host() : task.refill()}
+                        : await_return(task);
+    if (draining && ending.result.ok() && task.options().expect_restart())
+      ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
+    // Placement may have chosen it.
+    if (draining)
+      involved.push_back(host.destination().empty() ? task.moves.destination()
+                                                    : host.destination());
+    for (const std::string& name : involved) {
+      if (name.empty()) continue;
+      if (Result<api::Host> seen = show_host(client_, name); seen.ok())
+        ending.seen.push_back(*std::move(seen));
+    }
+    if (draining && ending.result.ok() && !task.options().exec().empty()) {
+      ending.result = check_ready_for_hook(host.name(), ending.seen);
+      ending.result.Update(mark_conflicts(client_, ending.seen));
+    }
+    return ending;
+  }
+
+  const OutageCounter outages_;
+  const Client& client_ = outages_.client();
+  const RunnerOptions& options_;
+  const std::string name_ = runner_name();
+  const std::string plan_ = plan_of(options_.roll);
+  bool in_charge_ = false;
+  uint64_t silences_ = 0;  // As many as `rejoined_by_ms_` allows for.
+  int64_t rejoined_by_ms_ = 0;
+  StoredRoll stored_{options_.roll};
+  FleetView view_{client_};
+  MixWatch mixes_{client_};
+  Stocker stocker_{client_, view_.fleet, options_.log};
+
+  std::atomic<Directive> directive_ = Directive::kGoOn;
+  Notifier ended_;
+  Mutex mutex_;
+  api::RollOptions roll_options_ GUARDED_BY(mutex_);          // Where all tasks read them.
+  std::map<std::string, Ending> endings_ GUARDED_BY(mutex_);  // Kept until they are stored.
+  std::map<std::string, RollMoves> moves_;                    // Of each of the tasks.
+  std::map<std::string, std::jthread> tasks_;
+};
+
+}  // namespace
+
+Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
+  const std::string& id = options.roll.id();
+  allow_all_descriptors();  // Each drain and each hook needs some.
+  while (true) {
+    ASSIGN_OR_RETURN(const auto lease, stand_by(client.store(), id, options.leaving, options.log));
+    if (lease == nullptr) break;
+    RETURN_IF_ERROR(Runner(client, options).run());
+  }
+  ASSIGN_OR_RETURN(StoredRoll last, read_roll(client.store(), id));
+  return std::move(last.roll);
+}
+
+}  // namespace caravan

@@ -1,0 +1,410 @@
+#include "migration/loan/borrower.h"
+
+#include <algorithm>
+
+#include "migration/policy/checkpoints.h"
+#include "migration/policy/tuning.h"
+
+namespace caravan {
+
+namespace {
+
+Duration max_stall_of(const auto& message) {
+  return std::clamp<uint64_t>(message.max_stall_us(), 1'000, 3'600'000'000) * 1us;
+}
+
+void describe_reads(const std::optional<Checkpoint::Reads>& reads, auto& message) {
+  if (!reads) return;
+  for (const PageNumber page : reads->pages) message.add_read(raw(page));
+  *message.mutable_found() = to_wire(reads->found);
+}
+
+}  // namespace
+
+Borrower::Borrower(Participant& destination, const Importer& importer)
+    : destination_(destination),
+      importer_(importer),
+      max_stall_(max_stall_of(importer.offer())),
+      audit_seed_(importer.offer().audit_seed()),
+      guests_(group_.size()) {}
+
+void Borrower::hear(const wire::Heartbeat& heartbeat) {
+  max_stall_ = max_stall_of(heartbeat);
+  credit_.set_max_stall(max_stall_);
+  credit_.set_path(heartbeat.return_pages_per_s(), destination_.round_trip());
+  padding_left_ = padding_asked_ = heartbeat.padding_pages();
+  if (padding_left_ > 0) destination_.wake(Duty::kSendBulk);
+}
+
+void Borrower::tick(wire::Heartbeat& heartbeat) {
+  heartbeat.set_backlogged(!std::exchange(has_idled_, idle_));
+  send_last_replies();
+  for (const GuestIndex guest : lent_) queue_if_due(guest);
+  if (!line_.empty()) destination_.wake(Duty::kSendBulk);
+}
+
+void Borrower::set_limit(uint32_t checkpoint_pages) {
+  if (checkpoint_pages_ == 0)
+    checkpoint_pages_ = std::min(checkpoint_pages, Lending::kMaxCheckpointPages);
+}
+
+bool Borrower::can_borrow() const {
+  return policy::allows_loan(checkpoint_pages_) && group_.lendable();
+}
+
+void Borrower::borrow(GuestIndex guest, uint32_t loan) {
+  const Vm& vm = *group_[guest];
+  vm.lending()->begin(audit_seed_);
+  Guest& state = guests_[guest];
+  vm.lending()->queue().borrow(state.start);
+  state.replied_at_checkpoint = state.replied_at_acknowledgement = state.start.offset;
+  state.checkpointed_at = destination_.now();
+  state.dirtied_at_checkpoint = state.dirtied_at_acknowledgement = vm.memory().pages_dirtied();
+  state.steps_at_checkpoint = vm.execution().steps();
+  state.loan = loan;
+  state.last = state.repeat = false;
+  lent_.push_back(guest);
+  share_credit();
+}
+
+// Those that come after the end of their loan are executed at home, or redirected.
+Status Borrower::take_requests(const wire::Excerpts& requests) {
+  for (const wire::Excerpts::Guest& each : requests.guests()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(each.guest()));
+    if (each.loan() == 0 || each.loan() != guests_[guest].loan) continue;
+    const Status taken = group_[guest]->lending()->queue().take_requests(from_wire(each.excerpt()));
+    if (!taken.ok()) return protocol_error("{}", message_of(taken));
+  }
+  return ok();
+}
+
+void Borrower::send_last_replies() {
+  wire::Excerpts last;
+  std::erase_if(kept_, [&](const auto& entry) {
+    const auto& [guest, loan] = entry;
+    std::optional<Excerpt> replies =
+        group_[guest]->lending()->queue().last_replies(guests_[guest].replied_at_acknowledgement);
+    if (!replies) return false;
+    add_excerpt(last, guest, loan, *std::move(replies));
+    return true;
+  });
+  const Instant now = destination_.now();
+  while (!last_replies_.empty() && now - last_replies_.front().first > kLeaseWait + kDoubtWait)
+    last_replies_.pop_front();
+  if (last.guests().empty()) return;
+  *destination_.send().mutable_last_replies() = last;
+  last_replies_.emplace_back(now, std::move(last));
+}
+
+std::vector<wire::Excerpts> Borrower::recent_last_replies() const {
+  std::vector<wire::Excerpts> recent;
+  for (const auto& [sent_at, replies] : last_replies_) recent.push_back(replies);
+  return recent;
+}
+
+void Borrower::review(GuestIndex guest) {
+  queue_if_due(guest);
+  if (!line_.empty()) destination_.wake(Duty::kSendBulk);
+}
+
+void Borrower::queue_if_due(GuestIndex guest) {
+  watch_stops(guest);
+  Guest& state = guests_[guest];
+  if (state.loan == 0 || state.due_at || !needs_checkpoint(guest)) return;
+  state.due_at = destination_.now();
+  line_.push_back(guest);
+}
+
+bool Borrower::needs_checkpoint(GuestIndex guest) const {
+  const Vm& vm = *group_[guest];
+  const Guest& state = guests_[guest];
+  if (state.last || state.repeat) return true;
+  const uint64_t dirtied = vm.memory().pages_dirtied();
+  return policy::checkpoint_due(
+      {.time = destination_.now() - state.checkpointed_at,
+       .pages_dirtied = dirtied - state.dirtied_at_checkpoint,
+       .steps = vm.execution().steps() - state.steps_at_checkpoint,
+       .reply_held = vm.lending()->queue().has_replies(state.replied_at_checkpoint),
+       .out_of_credit = dirtied >= vm.execution().dirty_limit(),
+       .acknowledged = state.sent.empty()},
+      max_stall_);
+}
+
+void Borrower::take_last(GuestIndex guest) {
+  guests_[guest].last = true;
+  review(guest);
+}
+
+void Borrower::repeat(GuestIndex guest) {
+  guests_[guest].repeat = !guests_[guest].sent.empty();
+  review(guest);
+}
+
+bool Borrower::pack(Message& message) {
+  const bool packed = pack_checkpoints(message) || pack_padding(message);
+  if (padding_left_ > 0) message.can_gather = false;
+  idle_ = !packed || message.can_gather;
+  has_idled_ |= idle_;
+  return packed;
+}
+
+bool Borrower::pack_padding(Message& message) {
+  if (padding_left_ == 0) return false;
+  const auto pages = static_cast<uint32_t>(
+      std::clamp<size_t>(padding_asked_ / policy::kPaddingMessages, 1, policy::kMostBatchPages));
+  padding_left_ -= std::min(pages, padding_left_);
+  message.fill_with_padding(pages);
+  return true;
+}
+
+bool Borrower::pack_checkpoints(Message& message) {
+  const double credit_pages = credit_.pages();
+  // After a message the lane asks again, so until it is sent away empty, guests need not ring.
+  set_polled(false);
+  for (const GuestIndex guest : lent_) queue_if_due(guest);
+  wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
+  PageReaders pages;
+  std::vector<std::unique_ptr<Vm::Stop>> stops;
+  std::vector<GuestIndex> stopped;
+  policy::Gathered gathered;
+  size_t reply_bytes = 0;
+  for (auto next = line_.begin();
+       next != line_.end() && !policy::message_is_full(gathered, credit_pages);) {
+    const GuestIndex guest = *next;
+    std::unique_ptr<Vm::Stop>& stop = guests_[guest].stop;
+    if (!stop) {
+      guests_[guest].stop_asked_at = destination_.now();
+      stop = std::make_unique<Vm::Stop>(*group_[guest]);
+    }
+    if (!group_[guest]->stopped()) {
+      ++next;  // It signals when it has.
+      continue;
+    }
+    next = line_.erase(next);
+    stops.push_back(std::move(stop));
+    stopped.push_back(guest);
+    wire::Checkpoints::Checkpoint& checkpoint = *checkpoints.add_checkpoints();
+    if (const Status taken = take(guest, checkpoint, pages); !taken.ok()) {
+      // The others must still go: a guest with leave runs on, and its next would leave a gap.
+      checkpoints.mutable_checkpoints()->RemoveLast();
+      destination_.give_up_unless(taken);
+      break;
+    }
+    reply_bytes += checkpoint.replies().bytes().size();
+    gathered = {pages.size() + reply_bytes / kPageBytes, gathered.reads + checkpoint.read_size()};
+    for (const wire::Checkpoints::Part& part : checkpoint.parts())
+      gathered.reads += part.read_size();
+  }
+  if (checkpoints.checkpoints().empty()) return false;
+  set_polled(true);
+  message.can_gather = policy::worth_a_pause(gathered, credit_pages);
+
+  std::vector<uint64_t> hashes(pages.size());
+  host_.environment().unlocked([&] {
+    message.payload.resize(pages.size() * kPageBytes);
+    pages.copy_to(message.payload.bytes());
+    for (size_t i = 0; i < hashes.size(); ++i)
+      hashes[i] = hash_bytes(message.payload.pages(i, 1), audit_seed_);
+  });
+  keep_hashes(checkpoints, hashes);
+  for (const GuestIndex guest : stopped) end_pause(guest);
+  return true;
+}
+
+void Borrower::end_pause(GuestIndex guest) {
+  watch_stops(guest);
+  const Instant asked_at = std::exchange(guests_[guest].stop_asked_at, kNever);
+  watch_stops(guest);
+  if (asked_at == kNever) return;  // Its loan has ended meanwhile.
+  paused_for_ += destination_.now() - asked_at;
+  ++pauses_;
+}
+
+void Borrower::keep_hashes(const wire::Checkpoints& checkpoints, std::span<const uint64_t> hashes) {
+  for (const wire::Checkpoints::Checkpoint& checkpoint : checkpoints.checkpoints()) {
+    const auto& pages = checkpoint.written().pages();
+    std::deque<Unacknowledged>& sent = guests_[GuestIndex{checkpoint.written().guest()}].sent;
+    // It may have been rolled back meanwhile.
+    if (!sent.empty() && sent.back().number == checkpoint.number()) {
+      for (const PageNumber page : sent.back().written)
+        sent.back().hashes.push_back(
+            hashes[std::ranges::lower_bound(pages, raw(page)) - pages.begin()]);
+    }
+    hashes = hashes.subspan(pages.size());
+  }
+}
+
+void Borrower::set_polled(bool polled) {
+  for (const GuestIndex guest : lent_) group_[guest]->lending()->queue().set_polled(polled);
+}
+
+std::vector<PageNumber> Borrower::with_unacknowledged(GuestIndex guest,
+                                                      std::vector<PageNumber> pages) const {
+  for (const Unacknowledged& sent : guests_[guest].sent)
+    pages.insert(pages.end(), sent.written.begin(), sent.written.end());
+  std::ranges::sort(pages);
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  return pages;
+}
+
+// There is no telling which of them the source has applied, so it is given them one by one.
+void Borrower::describe_parts(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint) const {
+  for (const Unacknowledged& sent : guests_[guest].sent) {
+    wire::Checkpoints::Part& part = *checkpoint.add_parts();
+    part.set_number(sent.number);
+    describe_reads(sent.reads, part);
+    for (const PageNumber page : sent.written) part.add_written(raw(page));
+    part.mutable_hashes()->Add(sent.hashes.begin(), sent.hashes.end());
+  }
+}
+
+Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint,
+                      PageReaders& pages) {
+  const Vm& vm = *group_[guest];
+  Guest& state = guests_[guest];
+  Checkpoint taken = vm.lending()->take_checkpoint();
+  const bool repeats = std::exchange(state.repeat, false);
+  const std::vector<PageNumber> to_send =
+      repeats ? with_unacknowledged(guest, taken.written) : taken.written;
+  wire::Pages& written = *checkpoint.mutable_written();
+  written.set_guest(raw(guest));
+  for (const PageNumber page : to_send) written.add_pages(raw(page));
+  if (std::cmp_greater(written.pages_size(), checkpoint_pages_)) {
+    return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
+  }
+  pages.add(vm.memory(), to_send);
+  Excerpt replies = vm.lending()->queue().replies(repeats ? state.replied_at_acknowledgement
+                                                          : state.replied_at_checkpoint);
+  state.replied_at_checkpoint = replies.end();
+  if (!replies.bytes.empty()) *checkpoint.mutable_replies() = to_wire(std::move(replies));
+  checkpoint.set_loan(state.loan);
+  checkpoint.set_number(++state.checkpoints_taken);
+  checkpoint.set_state(std::move(taken.state));
+  destination_.tell(protocol::Checkpoint{guest, state.loan, checkpoint.number(), state.last});
+
+  state.dirtied_at_checkpoint = vm.memory().pages_dirtied();
+  state.steps_at_checkpoint = vm.execution().steps();
+  state.checkpointed_at = destination_.now();
+  credit_.adapt({.wait_in_line = state.checkpointed_at - *state.due_at,
+                 .round_trip = destination_.round_trip(),
+                 .guests_slowed = slowed_ > 0},
+                state.checkpointed_at);
+  state.sent.push_back({checkpoint.number(), std::move(taken.written), std::move(taken.reads),
+                        state.dirtied_at_checkpoint, state.replied_at_checkpoint,
+                        *std::exchange(state.due_at, std::nullopt)});
+  repeats ? describe_parts(guest, checkpoint) : describe_reads(state.sent.back().reads, checkpoint);
+  if (state.last) state.loan = 0;
+  return ok();
+}
+
+void Borrower::note_receipt(GuestIndex guest, uint64_t number) {
+  Guest& state = guests_[guest];
+  for (; !state.sent.empty() && state.sent.front().number <= number; state.sent.pop_front()) {
+    state.dirtied_at_acknowledgement = state.sent.front().pages_dirtied;
+    state.replied_at_acknowledgement = state.sent.front().replied;
+  }
+}
+
+void Borrower::share_credit() {
+  if (lent_.empty()) return;
+  uint64_t debt = 0;
+  slowed_ = 0;
+  for (const GuestIndex guest : lent_) {
+    const Vm& vm = *group_[guest];
+    debt += vm.memory().pages_dirtied() - guests_[guest].dirtied_at_acknowledgement;
+    if (vm.memory().pages_dirtied() >= vm.execution().dirty_limit()) ++slowed_;
+  }
+  const uint64_t allowed = credit_.allowance(lent_.size(), debt, checkpoint_pages_);
+  for (const GuestIndex guest : lent_) {
+    Guest& state = guests_[guest];
+    state.brake.set(*group_[guest], state.dirtied_at_acknowledgement + allowed, destination_.now());
+  }
+}
+
+void Borrower::end(GuestIndex guest) {
+  Guest& state = guests_[guest];
+  state.loan = 0;
+  state.due_at.reset();
+  std::erase(lent_, guest);
+  line_.remove(guest);
+  state.stop.reset();
+  state.stop_asked_at = kNever;
+}
+
+void Borrower::roll_back(GuestIndex guest) {
+  const Vm& vm = *group_[guest];
+  Guest& state = guests_[guest];
+  std::vector<PageNumber> written;
+  vm.memory().harvest([&](PageNumber page) { written.push_back(page); });
+  state.rolled_back = with_unacknowledged(guest, std::move(written));
+  end(guest);
+  state.sent.clear();
+}
+
+std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
+  const Guest& state = guests_[guest];
+  return state.sent.empty() ? state.due_at : state.sent.front().due_at;
+}
+
+// The guests' stops.
+
+void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
+  Guest& state = guests_[guest];
+  state.runs_until = destination_.now();
+  state.waits = Waits(loan, destination_.now());
+  state.pulse.start(group_[guest]->execution(), destination_.now());
+}
+
+void Borrower::note_lease(GuestIndex guest, Instant until) {
+  watch_stops(guest);
+  guests_[guest].runs_until = std::max(until, destination_.now());
+  watch_stops(guest);
+}
+
+void Borrower::note_stop(GuestIndex guest) { note_lease(guest, Instant{}); }
+
+void Borrower::check_life(GuestIndex guest) {
+  watch_stops(guest);
+  guests_[guest].pulse.check(group_[guest]->execution(), destination_.now(),
+                             Pulse::interval_for(group_.size()));
+}
+
+void Borrower::note_death(GuestIndex guest) {
+  guests_[guest].alive = false;
+  watch_stops(guest);
+}
+
+void Borrower::watch_stops(GuestIndex guest) {
+  Guest& state = guests_[guest];
+  const Instant now = destination_.now();
+  std::optional<Instant> hindered_since;
+  if (now >= state.runs_until) hindered_since = state.runs_until;
+  // A pause for a checkpoint is too short to count, unless the lane is full or the agent held up.
+  if (state.stop_asked_at < now - kTickInterval) hindered_since = state.stop_asked_at;
+  if (const auto since = state.alive ? state.pulse.silent_since(group_[guest]->execution(), now)
+                                     : state.pulse.alive_at())
+    hindered_since = std::min(hindered_since.value_or(now), *since);
+  state.waits.look(now, hindered_since);
+}
+
+void Borrower::note_residence(GuestIndex guest) {
+  watch_stops(guest);
+  guests_[guest].waits.end_here(destination_.now());
+  if (guests_[guest].loan != 0) kept_[guest] = guests_[guest].loan;
+}
+
+void Borrower::note_departure(GuestIndex guest) {
+  note_stop(guest);
+  guests_[guest].waits.end_unanswered();
+}
+
+void Borrower::tell_waits(GuestIndex guest, wire::Waits& waits) {
+  const Instant now = destination_.now();
+  waits.set_at_ns(now.time_since_epoch().count());
+  if (wire::Waits::Guest news; guests_[guest].waits.tell(news, now)) {
+    news.set_guest(raw(guest));
+    *waits.add_guests() = std::move(news);
+  }
+}
+
+}  // namespace caravan

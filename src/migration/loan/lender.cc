@@ -1,0 +1,263 @@
+#include "migration/loan/lender.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "migration/policy/checkpoints.h"
+#include "migration/transfer/page_readers.h"
+
+namespace caravan {
+namespace {
+
+// The host must be able to ask for them even after `close`, since more rounds may follow one whose
+// word was late.
+void set_aside(Reservation& staging, uint32_t frames, Hypervisor& host, Reclaimable& lender) {
+  if (staging.frames() == 0 && frames > 0) {
+    host.remove_reclaimable(lender);
+    host.add_reclaimable(lender);
+  }
+  staging.grow_to(frames);
+}
+
+}  // namespace
+
+void Lender::prepare() {
+  for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
+  if (at_end(protocol_.state().commit) || !group_.lendable()) return;
+  checkpoint_pages_ = policy::staging_pages(host_.store().room(), Lending::kMaxCheckpointPages);
+  set_aside(staging_, checkpoint_pages_, host_, *this);
+}
+
+void Lender::close() {
+  staging_.shrink_to(0);
+  host_.remove_reclaimable(*this);
+}
+
+bool Lender::spare_frames() {
+  if (staging_.frames() == 0) return false;
+  staging_.shrink_to(staging_.frames() / 2);
+  return true;
+}
+
+void Lender::lend(GuestIndex guest, uint32_t loan) {
+  audit_.begin(guest, loan);
+  set_aside(staging_, checkpoint_pages_, host_, *this);
+}
+
+policy::Staging Lender::staging() const {
+  return policy::staging_of(staging_.frames() + frames_staged_ + host_.store().room(),
+                            checkpoint_pages_);
+}
+
+void Lender::end_audit(GuestIndex guest) {
+  audit_.end(guest);
+  digests_[guest] = {};
+}
+
+Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payload) {
+  checkpoint_bytes_ += payload.size();
+  // As many as there are frames for are staged together, so that the lock is released only once.
+  std::vector<Staged> staged;
+  size_t first_page = 0;
+  for (const wire::Checkpoints::Checkpoint& checkpoint : checkpoints.checkpoints()) {
+    const size_t pages = checkpoint.written().pages_size();
+    if (pages > checkpoint_pages_ || (first_page + pages) * kPageBytes > payload.size()) {
+      return protocol_error("a checkpoint of {} pages does not fit", pages);
+    }
+    if (pages > staging_.frames()) offer_together(std::exchange(staged, {}));
+    ASSIGN_OR_RETURN(Staged next, stage(checkpoint, payload.pages(first_page, pages)));
+    staged.push_back(std::move(next));
+    first_page += pages;
+    checkpoint_bytes_ += checkpoint.replies().bytes().size();
+  }
+  offer_together(std::move(staged));
+  return ok();
+}
+
+Status Lender::add_check(Staged& staged, const auto& reads) const {
+  std::vector<uint32_t> pages(reads.read().begin(), reads.read().end());
+  const Digest found = from_wire(reads.found());
+  // Rising, so that there cannot be more of them than the guest has pages.
+  if (std::ranges::adjacent_find(pages, std::greater_equal()) != pages.end() ||
+      (pages.empty() ? found != Digest{}
+                     : pages.back() >= group_[staged.guest]->memory().pages())) {
+    return protocol_error("checkpoint {} has a malformed read set", staged.number);
+  }
+  staged.checks.push_back({std::move(pages), found});
+  return ok();
+}
+
+// The parts that were lost are checked in turn, as if each had come. A page that the guest has not
+// written since must be sent as the last of them left it, or else as it is here.
+Status Lender::add_checks_of_parts(Staged& staged,
+                                   const wire::Checkpoints::Checkpoint& checkpoint) const {
+  for (const wire::Checkpoints::Part& part : checkpoint.parts()) {
+    if (part.number() <= last_applied_[staged.guest]) continue;
+    if (part.hashes_size() != (part.number() == staged.number ? 0 : part.written_size()))
+      return protocol_error("checkpoint {} has a malformed part", staged.number);
+    RETURN_IF_ERROR(add_check(staged, part));
+    for (int i = 0; i < part.hashes_size(); ++i)
+      staged.checks.back().then_written.emplace_back(part.written(i), part.hashes(i));
+  }
+  const auto& last_written = checkpoint.parts().rbegin()->written();
+  const std::set<uint32_t> fresh(last_written.begin(), last_written.end());
+  Check& check = staged.checks.emplace_back();
+  for (size_t i = 0; i < staged.written.size(); ++i) {
+    if (fresh.contains(raw(staged.written[i]))) continue;
+    staged.repeated.push_back(i);
+    check.pages.push_back(raw(staged.written[i]));
+  }
+  return ok();
+}
+
+Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkpoint,
+                                     std::span<const std::byte> bytes) {
+  ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(checkpoint.written()));
+  Staged staged{guest, checkpoint.loan(), checkpoint.number(),
+                to_pages(checkpoint.written().pages()), bytes};
+  RETURN_IF_ERROR(add_check(staged, checkpoint));
+  if (!checkpoint.parts().empty()) RETURN_IF_ERROR(add_checks_of_parts(staged, checkpoint));
+  if (!wanted(staged)) return staged;  // Its copy may be gone.
+  auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(),
+                                                     from_wire(checkpoint.replies()), staging_);
+  if (replacement.ok()) {
+    staged.replacement = *std::move(replacement);
+    frames_staged_ += staged.written.size();
+  } else if (replacement.status().code() != Code::kResourceExhausted) {
+    return protocol_error("{}", message_of(replacement.status()));
+  }
+  return staged;
+}
+
+void Lender::offer_together(std::vector<Staged> checkpoints) {
+  fill(checkpoints);
+  frames_staged_ = 0;
+  for (const Staged& checkpoint : checkpoints) {
+    const GuestIndex guest = checkpoint.guest;
+    if (!wanted(checkpoint)) continue;
+    const auto failed = std::ranges::find_if(
+        checkpoint.checks, [](const Check& check) { return check.held != check.found; });
+    const bool damaged = checkpoint.replacement && failed != checkpoint.checks.end();
+    if (damaged) report(Mismatch::locate(guest, failed->pages, failed->held, failed->found));
+    if (damaged || !checkpoint.replacement) source_.tell(protocol::Rejected{guest});
+    on_offer_ = &checkpoint;
+    source_.tell(protocol::Checkpoint{guest, checkpoint.loan, checkpoint.number});
+    on_offer_ = nullptr;
+    judge(guest);
+  }
+  if (!receipts_.checkpoints().empty())
+    *source_.send().mutable_applied() = std::exchange(receipts_, {});
+}
+
+void Lender::apply_staged() {
+  const Staged& checkpoint = *on_offer_;
+  audit_.capture(checkpoint.guest, checkpoint.written);
+  for (const PageNumber page : checkpoint.written)
+    audit_.keep(checkpoint.guest, page, Audit::kUnknownHash);
+  checkpoint.replacement->apply();
+  set_aside(staging_, checkpoint_pages_, host_, *this);
+  wire::Applied::Checkpoint& receipt = *receipts_.add_checkpoints();
+  receipt.set_guest(raw(checkpoint.guest));
+  receipt.set_number(checkpoint.number);
+  last_applied_[checkpoint.guest] = checkpoint.number;
+  ++applied_;
+}
+
+void Lender::fill(std::span<Staged> checkpoints) {
+  struct Use {
+    const Staged* checkpoint;
+    Check* check;
+    PageNumber page;
+    uint64_t hash = 0;
+  };
+  std::vector<Use> unknown;
+  PageReaders readers;
+  bool any_written = false;
+  for (Staged& checkpoint : checkpoints) {
+    if (!checkpoint.replacement) continue;
+    any_written |= !checkpoint.written.empty();
+    std::vector<PageNumber> pages;
+    std::map<uint32_t, uint64_t> lost_writes;
+    for (Check& check : checkpoint.checks) {
+      for (const uint32_t number : check.pages) {
+        const PageNumber page{number};
+        if (const auto lost = lost_writes.find(number); lost != lost_writes.end()) {
+          check.held.add(page, lost->second);
+        } else if (const uint64_t hash = audit_.kept(checkpoint.guest, page);
+                   hash != Audit::kUnknownHash) {
+          check.held.add(page, hash);
+        } else {
+          pages.push_back(page);
+          unknown.push_back({&checkpoint, &check, page});
+        }
+      }
+      for (const auto& [page, hash] : check.then_written) lost_writes[page] = hash;
+    }
+    readers.add(group_[checkpoint.guest]->memory(), pages);
+  }
+  if (!any_written && unknown.empty()) return;
+
+  host_.environment().unlocked([&] {
+    for (Staged& checkpoint : checkpoints) {
+      if (!checkpoint.replacement) continue;
+      checkpoint.replacement->fill(checkpoint.bytes);
+      for (const size_t i : checkpoint.repeated) {
+        const PageView page = checkpoint.bytes.subspan(i * kPageBytes).first<kPageBytes>();
+        checkpoint.checks.back().found.add(checkpoint.written[i], audit_.hash(page));
+      }
+    }
+    readers.visit([&](size_t i, PageView page) { unknown[i].hash = audit_.hash(page); });
+  });
+  for (const Use& use : unknown) {
+    use.check->held.add(use.page, use.hash);
+    if (wanted(*use.checkpoint)) audit_.keep(use.checkpoint->guest, use.page, use.hash);
+  }
+}
+
+Status Lender::receive(GuestIndex guest, const wire::Digests& digests) {
+  if (!audits(guest, digests.loan())) return ok();  // That is over.
+  wire::Digests& slices = digests_[guest].slices;
+  slices.MergeFrom(digests);
+  const size_t blocks = slices.blocks_size();
+  if (digests_[guest].match ||
+      (digests.more() ? blocks >= audit_.blocks(guest) : blocks != audit_.blocks(guest))) {
+    slices.Clear();
+    return protocol_error("digests that were not expected");
+  }
+  if (digests.more()) return ok();
+  digests_[guest].theirs = std::exchange(slices, {});
+  judge(guest);
+  return ok();
+}
+
+bool Lender::audit_some() {
+  if (protocol_.state().facts.trouble) return false;
+  const std::optional<GuestIndex> guest = audit_.sweep_some([](GuestIndex, uint32_t, uint32_t) {});
+  if (!guest) return false;
+  judge(*guest);
+  if (audit_.wants_more_threads()) source_.wake(Duty::kWork);
+  return true;
+}
+
+void Lender::judge(GuestIndex guest) {
+  Digests& digests = digests_[guest];
+  if (!digests.theirs || !audit_.complete(guest) || protocol_.state().facts.trouble) return;
+  const std::optional<Mismatch> mismatch = audit_.compare(guest, *digests.theirs);
+  digests = {.match = !mismatch};
+  mismatch ? report(*mismatch) : source_.tell(protocol::Audited{guest});
+}
+
+void Lender::report(const Mismatch& mismatch) {
+  if (std::ranges::count(mismatches_, mismatch.guest, &Mismatch::guest) == 0)
+    mismatches_.push_back(mismatch);
+  const protocol::Terms& terms = source_.terms();
+  const auto [first, last] = std::pair(raw(mismatch.first_page), raw(mismatch.last_page));
+  source_.tell(protocol::GiveUp{
+      fmt::format("the audit failed: the memory of VM {} differs between {} and {}, {}",
+                  terms.name(mismatch.guest), terms.source, terms.destination,
+                  first == last ? fmt::format("in page {}", first)
+                                : fmt::format("within pages {} to {}", first, last))});
+}
+
+}  // namespace caravan

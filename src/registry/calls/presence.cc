@@ -1,0 +1,282 @@
+#include "registry/calls/presence.h"
+
+#include <absl/strings/str_split.h>
+
+#include "base/batches.h"
+#include "base/random.h"
+#include "registry/calls/sync.h"
+#include "registry/records/access.h"
+#include "registry/records/keys.h"
+#include "registry/recovery/stamps.h"
+
+namespace caravan {
+namespace {
+
+// After a longer gap between ticks the member has stood still, or has been without etcd.
+constexpr Duration kLongestGap = 2s;
+static_assert(kLongestGap + kAliveInterval < kLongestSilence);
+
+// All that the answer depends on, beside what is in etcd.
+uint64_t question_in(calls::Request request) {
+  request.clear_seen();
+  request.clear_neighbours();
+  request.mutable_stamp()->clear_revision();
+  request.mutable_stamp()->clear_seal();
+  request.mutable_stamp()->clear_run();
+  request.mutable_sync()->clear_sequence();
+  request.mutable_sync()->clear_figures();
+  return hash_text(request.SerializeAsString());
+}
+
+calls::Answer later(const char* why) {
+  calls::Answer answer;
+  answer.set_code(static_cast<int>(Code::kUnavailable));
+  answer.set_error(why);
+  return answer;
+}
+
+void mirror(std::set<std::string>& names, const std::string& prefix, const Write& change) {
+  if (!change.key.starts_with(prefix)) return;
+  const std::string name = change.key.substr(prefix.size());
+  names.erase(name);
+  if (change.value) names.insert(name);
+}
+
+}  // namespace
+
+Presence::Presence(std::shared_ptr<Store> store, uint64_t id, std::function<Instant()> now)
+    : store_(std::move(store)), id_(fmt::format("{:016x}", id)), now_(std::move(now)) {}
+
+bool Presence::is_current(Instant now) const {
+  return ticked_at_ && now - *ticked_at_ <= kLongestGap;
+}
+
+Result<calls::Answer> Presence::hear(const std::string& name, const calls::Request& request,
+                                     const Answerer& afresh) {
+  const calls::Sync& sync = request.sync();
+  const uint64_t question = question_in(request);
+  MutexLock lock(mutex_);
+  const Instant now = now_();
+  Host& host = hosts_[name];
+  if (sync.has_figures()) {  // All else in it is safe to come late.
+    if (request.incarnation() == host.latest.first && sync.sequence() < host.latest.second)
+      return later("a later heartbeat has overtaken this one");
+    host.latest = {request.incarnation(), sync.sequence()};
+  }
+  host.heard_at = now;
+
+  if (request.has_neighbours() && request.neighbours().roster() == roster_) host.roster = roster_;
+  host.drifted.reset();
+  const bool has_news = sync.has_inventory() || is_news(host.figures, sync.figures()) ||
+                        needs_neighbours(host, request) ||
+                        request.stamp().revision() > stamp_.revision();
+  if (is_current(now) && host.answer && host.question == question && !has_news) {
+    if (host.figures.SerializeAsString() != sync.figures().SerializeAsString())
+      host.drifted = sync.figures();
+    calls::Answer same;
+    *same.mutable_synced() = *host.answer;
+    *same.mutable_stamp() = stamp_;
+    return same;
+  }
+  if (asking_ >= kMostAtOnce) {
+    // An answer keeps the host from trying the other members, which are as busy.
+    if (is_current(now)) return later("the registry is busy");
+    return error(Code::kUnavailable, "a member's etcd gave no reply");
+  }
+
+  host.forget_answer();
+  const uint64_t edition = host.edition;
+  const std::string keeper = fmt::format("{} {}", id_, host.lapses);
+  ++asking_;
+  lock.unlock();
+  Result<calls::Answer> answer = afresh(keeper);
+  lock.lock();
+  --asking_;
+  if (!answer.ok() || answer->overtaken() || !answer->has_synced()) return answer;
+  has_answered_ = true;
+  if (host.edition == edition && answer->has_neighbours())
+    host.roster = answer->neighbours().roster();
+  if (host.edition == edition && answer->synced().settled() && !sync.has_inventory()) {
+    host.question = question;
+    host.answer = answer->synced();
+    host.figures = sync.figures();
+    host.stored_at = now;
+  }
+  return answer;
+}
+
+bool Presence::needs_neighbours(const Host& host, const calls::Request& request) const {
+  const std::string& has = request.neighbours().roster();
+  if (!request.has_neighbours() || has == roster_) return false;
+  return has != host.roster || !host.recorded || !host.met || !awaited_.empty();
+}
+
+Status Presence::tick() {
+  ASSIGN_OR_RETURN(const Snapshot head, store_->glance(stamp_keys()));
+  RETURN_IF_ERROR(catch_up(head));
+  RETURN_IF_ERROR(show_life());
+  MutexLock lock(mutex_);
+  stamp_ = stamp_of(head);
+  std::vector<Transaction> writes = give_up_silent();
+  add_drift(writes);
+  lock.unlock();
+  for (const auto some : batches_of(std::span(std::as_const(writes)), kMaxGroup)) {
+    Transaction batch;
+    batch.add_parts({some.begin(), some.end()});
+    RETURN_IF_ERROR(store_->transact(batch).status());
+  }
+  return ok();
+}
+
+Status Presence::show_life() {
+  constexpr std::chrono::seconds kLife = 3s;
+  MutexLock lock(mutex_);
+  if (!has_answered_) return ok();
+  const bool shown = keepers_.contains(id_);
+  lock.unlock();
+  if (shown) return store_->renew_lease(lease_).status();
+  ASSIGN_OR_RETURN(lease_, store_->grant_lease(kLife));
+  return store_->transact({.writes = {{keys::keeper(id_), "", lease_}}}).status();
+}
+
+Status Presence::catch_up(const Snapshot& head) {
+  if (head.revision == seen_) return ok();
+  if (seen_ != Revision::kNone && seen_ < head.revision) {
+    const Result<std::vector<Write>> changes = store_->changes(seen_, head.revision);
+    if (!absl::IsOutOfRange(changes.status())) {
+      RETURN_IF_ERROR(changes.status());
+      const MutexLock lock(mutex_);
+      for (const Write& change : *changes) note(change);
+      seen_ = head.revision;
+      return ok();
+    }
+  }
+
+  ASSIGN_OR_RETURN(
+      const Snapshot all,
+      store_->glance({KeyRange::under(keys::hosts()), KeyRange::under(keys::keeper()),
+                      KeyRange::under(keys::awaited()), KeyRange::only(keys::heard_edition())}));
+  const MutexLock lock(mutex_);
+  keepers_.clear();
+  awaited_.clear();
+  ring_.clear();
+  for (auto& [name, host] : hosts_) host = {.lapses = host.lapses, .edition = host.edition + 1};
+  for (const auto& [key, entry] : all.entries) note({key, entry.value});
+  seen_ = all.revision;
+  return ok();
+}
+
+void Presence::note(const Write& change) {
+  const std::string& key = change.key;
+  const bool was_whole = awaited_.empty();
+  mirror(keepers_, keys::keeper(), change);
+  mirror(awaited_, keys::awaited(), change);
+  if (key == keys::heard_edition()) note_roster(change.value.value_or(""));
+  // A new run voids nothing, since this member has seen that it lost no data. Hosts rejoin by and
+  // by.
+  if (key == keys::revocations() || key == keys::generation() || was_whole != awaited_.empty()) {
+    for (auto& [name, host] : hosts_) {
+      host.forget_answer();
+      host.roster.reset();
+    }
+  }
+  const std::vector<std::string> parts = absl::StrSplit(key, '/');
+  for (const std::string& name : parts) {
+    note_ring(name, change);
+    if (key == keys::roster(name)) return;
+    if (key == keys::alive(name)) {
+      Host& host = hosts_[name];
+      host.keeper.reset();
+      if (change.value) host.keeper = change.value->substr(0, change.value->find(' '));
+      if (host.keeper == id_ && host.heard_at != Instant()) return;
+      host.heard_at = now_();
+    }
+    const auto named = hosts_.find(name);
+    if (named == hosts_.end()) continue;
+    Host& host = named->second;
+    if (key == keys::incarnation(name)) host.latest = {};
+    if (key != keys::figures(name) || change.value != host.figures.SerializeAsString())
+      host.forget_answer();
+  }
+}
+
+void Presence::note_ring(const std::string& name, const Write& change) {
+  const std::string place = keys::heard(name);
+  const bool is_record = change.key == keys::host_record(name);
+  if (!is_record && !change.key.starts_with(place)) return;
+  Host& host = hosts_[name];
+  (is_record ? host.recorded : host.met) = change.value.has_value();
+  ring_.erase(place);
+  if (host.recorded && host.met) ring_[place] = &host;
+}
+
+// An edition names the host that has come or gone, which is news only to the few before it. Some of
+// those may be so new that the others do not count them yet.
+void Presence::note_roster(const std::string& edition) {
+  roster_ = edition;
+  auto before = ring_.upper_bound(keys::heard(edition.substr(0, edition.find(' '))));
+  for (size_t i = 0; i < std::min(2 * kNeighbours, ring_.size()); ++i) {
+    before = std::prev(before == ring_.begin() ? ring_.end() : before);
+    before->second->forget_answer();
+    before->second->roster.reset();
+  }
+}
+
+std::vector<Transaction> Presence::give_up_silent() {
+  const Instant now = now_();
+  if (!is_current(now)) listening_since_ = now;
+  ticked_at_ = now;
+
+  size_t minded = 0;
+  std::vector<std::string> missed;
+  for (auto& [name, host] : hosts_) {
+    if (!host.keeper) continue;
+    if (host.keeper != id_ && keepers_.contains(*host.keeper)) {
+      host.heard_at = now;
+      continue;
+    }
+    ++minded;
+    if (now - host.heard_at > 2 * kAliveInterval) missed.push_back(name);
+  }
+  if (missed.size() > std::max<size_t>(16, minded / 10)) crowd_missed_at_ = now;
+
+  // The last of a crowd come back long after the rest.
+  const Duration limit = now - crowd_missed_at_ < kCrowdsSilence && crowd_missed_at_ != Instant()
+                             ? kCrowdsSilence
+                             : kLongestSilence;
+  std::vector<Transaction> erasures;
+  for (const std::string& name : missed) {
+    Host& host = hosts_[name];
+    if (now - std::max(host.heard_at, listening_since_) < limit) continue;
+    ++host.lapses;
+    host.forget_answer();
+    const std::string key = keys::alive(name);
+    erasures.push_back({.conditions = {Condition::not_written_since(KeyRange::only(key), seen_)},
+                        .writes = {Write::erase(key)}});
+  }
+  return erasures;
+}
+
+// Guests split pages all the time. However large the fleet, a tick stores only the few figures that
+// have waited longest. Readers check them, as they do any record.
+void Presence::add_drift(std::vector<Transaction>& writes) {
+  constexpr size_t kMostAtOneTick = 10;
+  const Instant now = now_();
+  std::set<std::pair<Instant, std::string>> oldest;
+  for (const auto& [name, host] : hosts_) {
+    if (host.drifted && host.answer && now - host.stored_at >= 9s)
+      oldest.emplace(host.stored_at, name);
+    if (oldest.size() > kMostAtOneTick) oldest.erase(std::prev(oldest.end()));
+  }
+  for (const auto& [since, name] : oldest) {
+    Host& host = hosts_[name];
+    host.figures = std::exchange(host.drifted, std::nullopt).value_or(host.figures);
+    host.stored_at = now;
+    const std::string key = keys::figures(name);
+    writes.push_back({.conditions = {caravan::is_current({name, host.latest.first}),
+                                     Condition::not_written_since(KeyRange::only(key), seen_)},
+                      .writes = {{key, host.figures.SerializeAsString()}}});
+  }
+}
+
+}  // namespace caravan

@@ -1,0 +1,317 @@
+#include "registry/store/etcd_members.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <grpcpp/security/credentials.h>
+
+#include <deque>
+#include <utility>
+
+#include "base/socket.h"
+#include "registry/recovery/strays.h"
+#include "security/dialling.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+namespace {
+
+using google::protobuf::Message;
+
+// How long a member may be silent before the next is asked too.
+constexpr Duration kSilence = 500ms;
+// A member answers a write only once it has applied all that came before, and after a burst the
+// slowest can be a quarter of a second behind the others.
+constexpr Duration kUrgentSilence = 25ms;
+// The pause after every member has refused, as they do during an election.
+constexpr Duration kFirstPause = 100ms;
+constexpr Duration kLongestPause = 800ms;
+constexpr Duration kLongestUrgentPause = 200ms;
+// TCP repeats what was lost ever more seldom, so a connection can sleep for seconds after a cut has
+// healed, and a lease lapse meanwhile. A call that is so long unanswered may try a new one too.
+constexpr Duration kRedial = 1s;
+constexpr Duration kLongestRedial = EtcdMembers::kPatience - kSilence;
+// A ping that goes unanswered ends its connection, so frequent ones would have a whole fleet dial
+// after a standstill of the members. TCP finds a dead path, and a redial any other.
+constexpr Duration kPingInterval = 5min;
+// When a fleet dials at once, callers who gave up sooner would only join the queue again, and it
+// would never shorten. A member that cannot be reached is still given up within seconds, by TCP.
+constexpr Duration kHandshake = 30s;
+
+// How long a call has left. A process that stands still is not listening, so that does not count.
+class Patience {
+ public:
+  // No wait may go beyond it.
+  Instant next_look() const { return looked_at_ + std::min(left_, kSlice); }
+
+  bool lasts() {
+    const Instant now = Clock::now();
+    const Duration passed = now - std::exchange(looked_at_, now);
+    if (passed > kStandstill && ++standstills_ <= kMostStandstills) {
+      left_ = std::max(left_, kSilence);  // Time to read an answer that has come meanwhile.
+    } else {
+      left_ -= passed;
+    }
+    return left_ > 0s;
+  }
+
+ private:
+  static constexpr Duration kSlice = 100ms;
+  static constexpr Duration kStandstill = 3 * kSlice;
+  static constexpr int kMostStandstills = 8;
+
+  Duration left_ = EtcdMembers::kPatience;
+  Instant looked_at_ = Clock::now();
+  int standstills_ = 0;
+};
+
+// The attempts at one request. Those still under way at the end are cancelled.
+class Race {
+ public:
+  struct Attempt {
+    size_t member = 0;
+    std::shared_ptr<grpc::Channel> channel;
+    grpc::ClientContext context;
+    std::unique_ptr<Message> response;
+    grpc::Status status;
+  };
+
+  Race(const std::string& method, const Message& request, const Message& response,
+       const Expectation& expected)
+      : method_(method), request_(request), prototype_(response), expected_(expected) {}
+
+  ~Race() {
+    for (Attempt& attempt : attempts_) attempt.context.TryCancel();
+    queue_.Shutdown();
+    void* tag = nullptr;
+    for (bool ignored = false; queue_.Next(&tag, &ignored);) continue;
+  }
+
+  void start(size_t member, const std::shared_ptr<grpc::Channel>& channel) {
+    Attempt& attempt = attempts_.emplace_back();
+    attempt.member = member;
+    attempt.channel = channel;
+    expected_.attach_to(attempt.context);
+    attempt.response.reset(prototype_.New());
+    const auto call = grpc::TemplatedGenericStub<Message, Message>(channel).PrepareUnaryCall(
+        &attempt.context, method_, request_, &queue_);
+    call->StartCall();
+    call->Finish(attempt.response.get(), &attempt.status, &attempt);
+  }
+
+  // Null if none has ended by then.
+  Attempt* next_to_end(Instant deadline) {
+    void* tag = nullptr;
+    bool ignored = false;
+    const auto event = queue_.AsyncNext(&tag, &ignored, to_deadline(deadline));
+    return event == grpc::CompletionQueue::GOT_EVENT ? static_cast<Attempt*>(tag) : nullptr;
+  }
+
+ private:
+  const std::string& method_;
+  const Message& request_;
+  const Message& prototype_;
+  const Expectation& expected_;
+  grpc::CompletionQueue queue_;
+  std::deque<Attempt> attempts_;
+};
+
+void note_certificate(const grpc::ClientContext& answered, Keyring& keyring) {
+  const auto& said = answered.GetServerTrailingMetadata();
+  const auto term = said.find(Keyring::kTermKey);
+  keyring.note_etcd(
+      peer_certificate(answered.auth_context().get()),
+      term == said.end() ? "" : std::string_view(term->second.data(), term->second.size()));
+}
+
+// Whether a member has said why it serves no such call for now.
+bool is_refusal(const grpc::Status& status) {
+  const grpc::StatusCode code = status.error_code();
+  return code == grpc::RESOURCE_EXHAUSTED || code == grpc::UNAUTHENTICATED ||
+         code == grpc::UNIMPLEMENTED;
+}
+
+// Whether asking again, or elsewhere, would change nothing.
+bool is_answer(const grpc::Status& status) {
+  const grpc::StatusCode code = status.error_code();
+  return !is_refusal(status) && code != grpc::UNAVAILABLE && code != grpc::CANCELLED &&
+         code != grpc::DEADLINE_EXCEEDED && code != grpc::UNKNOWN && code != grpc::INTERNAL;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EtcdMembers>> EtcdMembers::parse(std::string_view urls,
+                                                        const Security& security) {
+  std::unique_ptr<EtcdMembers> members(new EtcdMembers(urls, security));
+  for (const absl::string_view url : absl::StrSplit(members->urls_, ',')) {
+    ASSIGN_OR_RETURN(members->targets_.emplace_back(), target_of(std::string(url)));
+  }
+  return members;
+}
+
+Result<EtcdMembers::Target> EtcdMembers::target_of(const std::string& url) {
+  absl::string_view address = absl::StripSuffix(url, "/");
+  const bool tls = absl::ConsumePrefix(&address, "https://");
+  const bool has_scheme = tls || absl::ConsumePrefix(&address, "http://");
+  const Result<HostPort> target = HostPort::parse(std::string(address));
+  if (!has_scheme || !target.ok()) {
+    return invalid("'{}' is not an etcd URL: write http://HOST:PORT or https://HOST:PORT", url);
+  }
+  return Target{*target, tls};
+}
+
+EtcdMembers::Channels EtcdMembers::channels() {
+  const MutexLock lock(mutex_);
+  const auto latest = security_ ? security_->credentials() : nullptr;
+  if (std::exchange(credentials_, latest) != latest) channels_.clear();
+  channels_.resize(targets_.size());
+  // gRPC would wait for up to two minutes before it looked a name up again, and has no setting for
+  // that.
+  const bool looks_up = Clock::now() >= next_lookup_;
+  if (looks_up) next_lookup_ = Clock::now() + kRedial;
+  for (size_t i = 0; i < targets_.size(); ++i) {
+    if (!channels_[i] || (looks_up && !Endpoint::parse_ip(targets_[i].address.host).ok() &&
+                          channels_[i]->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE)) {
+      channels_[i] = dial(targets_[i]);
+    }
+  }
+  return channels_;
+}
+
+std::shared_ptr<grpc::Channel> EtcdMembers::dial(const Target& target) const {
+  grpc::SslCredentialsOptions identity;
+  if (const auto latest = security_ ? security_->credentials() : nullptr)
+    identity = {latest->authority, latest->key, latest->certificate};
+  return channel_to(
+      target.address,
+      target.tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
+      direct_channel_arguments(kPingInterval, kHandshake));
+}
+
+bool EtcdMembers::may_redial() {
+  const MutexLock lock(mutex_);
+  if (Clock::now() < next_redial_) return false;
+  next_redial_ = Clock::now() + redials_.next();
+  return true;
+}
+
+Status EtcdMembers::call(const std::string& method, const Message& request, Message& response,
+                         bool urgent, bool redial) {
+  const size_t first = preferred_;
+  const Channels to_members = channels();
+  const size_t count = to_members.size();
+  Expectation expected{count, chosen_};
+  std::vector<std::optional<Card>> cards(count);  // From `first` on.
+  Instant silence_counts_at = kNever;
+  Race race(method, request, response, expected);
+  grpc::Status trouble(grpc::DEADLINE_EXCEEDED, "no reply");
+  Backoff silences(2 * kSilence, kPatience);
+  // A whole fleet may be sending heartbeats.
+  Backoff pauses(redial ? kLongestPause : kFirstPause,
+                 urgent ? kLongestUrgentPause : kLongestPause);
+  size_t started = 0;
+  size_t redialled = 0;
+  const Instant began = Clock::now();
+  Instant next_start = began;
+  // Second tries at members that are only slow would keep them so.
+  const Duration first_silence = std::clamp(3 * last_answer_took_.load(), kRedial, kLongestRedial);
+  Instant next_redial = redial || unanswered_ ? began + first_silence : kNever;
+  for (Patience patience; patience.lasts();) {
+    if (Clock::now() >= next_start) {
+      const size_t member = (first + started++) % count;
+      race.start(member, to_members[member]);
+      // Whoever has had a cluster is slow to leave it for another.
+      if (started == count)
+        silence_counts_at = Clock::now() + (ever_answered_ ? 3 * kSilence : kSilence);
+      Duration silence = urgent && started < count ? kUrgentSilence : kSilence;
+      // Each member that hears a heartbeat takes the host over, after a handshake.
+      if (redial && started == 1) silence = first_silence;
+      if (!urgent && started >= count) silence = silences.next();
+      next_start = count > 1 ? Clock::now() + silence : kNever;
+    }
+    if (Clock::now() >= next_redial) {
+      const size_t member = (first + redialled++) % count;
+      const bool connected = to_members[member]->GetState(false) == GRPC_CHANNEL_READY;
+      if (connected && may_redial()) race.start(member, dial(targets_[member]));
+      next_redial = Clock::now() + kRedial;
+    }
+    if (const auto url = choose_cluster(cards, Clock::now() >= silence_counts_at)) {
+      const size_t member = (first + *url) % count;
+      const uint64_t cluster = cards[*url].value_or(Card()).cluster;
+      if (std::exchange(expected.chosen, cluster) != cluster) {
+        chosen_ = cluster;
+        race.start(member, to_members[member]);
+      }
+    }
+    const Race::Attempt* const ended =
+        race.next_to_end(std::min({next_start, next_redial, patience.next_look()}));
+    if (ended == nullptr) continue;
+    const Card card = Card::of(ended->context);
+    if (card.kind == Card::kLarge) chosen_ = expected.chosen = 0;
+    if (auto& known = cards[(ended->member + count - first) % count];
+        !known || card.kind != Card::kNone)
+      known = card;
+    if (is_answer(ended->status)) {
+      ever_answered_ = true;
+      preferred_ = ended->member;
+      unanswered_ = false;
+      if (redial)
+        last_answer_took_ = ended->channel == to_members[first] ? Clock::now() - began : 0s;
+      if (security_) note_certificate(ended->context, *security_);
+      response.GetReflection()->Swap(&response, ended->response.get());
+      const MutexLock lock(mutex_);
+      if (channels_[ended->member] == to_members[ended->member])
+        channels_[ended->member] = ended->channel;
+      if (redial && Clock::now() < began + kSilence) {
+        redials_.reset();
+        next_redial_ = {};
+      }
+      return from_grpc(ended->status);
+    }
+    // An agent goes on as if etcd were away, since it may yet be given another certificate.
+    if (ended->status.error_code() == grpc::UNAUTHENTICATED && security_ &&
+        security_->holder().is_person()) {
+      return {Code::kPermissionDenied, ended->status.error_message()};
+    }
+    if (is_refusal(ended->status) || (!is_refusal(trouble) && card.cluster == 0))
+      trouble = ended->status;
+    if (is_refusal(ended->status)) next_redial = kNever;
+    next_start = Clock::now() + (started % count == 0 ? pauses.next() : 0s);
+  }
+  if (redial) last_answer_took_ = 0s;
+  unanswered_ = trouble.error_code() == grpc::DEADLINE_EXCEEDED;
+  for (size_t url = 0; url < count; ++url) {
+    const uint64_t cluster = cards[url].value_or(Card()).cluster;
+    if (cluster == 0 || cluster == expected.chosen) continue;
+    return error(
+        Code::kUnavailable,
+        "{}; the member at {} may not be the fleet's, since its --members lists too few for "
+        "these URLs: correct that, or --etcd",
+        message_of(explain(trouble)), targets_[(first + url) % count].address.to_string());
+  }
+  return explain(trouble);
+}
+
+Status EtcdMembers::explain(const grpc::Status& trouble) const {
+  const std::string& message = trouble.error_message();
+  if (!is_refusal(trouble)) {
+    return error(Code::kUnavailable,
+                 "etcd at {} did not answer within {} s ({}); check that most of its members run "
+                 "and can be reached",
+                 urls_, to_seconds(kPatience), message);
+  }
+  if (message.starts_with("unknown service")) {  // So says a server that is written in Go.
+    return error(Code::kUnavailable,
+                 "{} is a bare etcd, with no registry before it; stop it, and start each member "
+                 "with `caravan etcd serve`, as the upgrade to 0.2.0 in CHANGELOG.md says",
+                 urls_);
+  }
+  return error(Code::kUnavailable, "etcd at {} refuses: {}", urls_,
+               message.empty() ? "it has no such call, so check the address, and that it is of "
+                                 "this release or a later one"
+                               : message);
+}
+
+}  // namespace caravan

@@ -1,0 +1,66 @@
+#pragma once
+
+// A member's own etcd, which listens on a Unix socket, in plain text.
+
+#include <google/protobuf/message.h>
+#include <grpcpp/channel.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+#include "registry/store/read_batches.h"
+#include "registry/store/store.h"
+
+namespace caravan {
+
+class EtcdWatch;
+
+// Each call is tried once. It fails with INVALID_ARGUMENT if it can never succeed, with
+// RESOURCE_EXHAUSTED if etcd is full, with `awaits_upgrade` while its own access control is on, and
+// otherwise with UNAVAILABLE, within about `kPatience`.
+class EtcdSocket final : public Store {
+ public:
+  // Less than a client's, so that the client learns the cause.
+  static constexpr Duration kPatience = 3s;
+
+  explicit EtcdSocket(const std::filesystem::path& socket);
+
+  Result<Reply> transact(const Transaction& transaction) override;
+  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override;
+  Result<bool> renew_lease(LeaseId lease) override;
+  Status revoke_lease(LeaseId lease) override;
+  Result<std::vector<Write>> changes(Revision after, Revision until) override;
+
+  // Turns etcd's own access control off, if it is on and `vet` accepts etcd's list of revocations.
+  // etcd must have been started with `token_flag(key_file)`, for a file of random letters that only
+  // this member can read.
+  Status unlock(const std::filesystem::path& key_file,
+                const std::function<Status(const std::string& revocations)>& vet);
+  static std::string token_flag(const std::filesystem::path& key_file);
+  static std::string administrators_token(const std::string& key);
+
+  // For etcd's other services.
+  const std::shared_ptr<grpc::Channel>& channel() const { return channel_; }
+
+ private:
+  Result<Reply> send(const Transaction& transaction) { return send_with("", transaction); }
+  Result<Reply> send_with(const std::string& token, const Transaction& transaction);
+  // etcd's NOT_FOUND comes through too.
+  Status call(const char* method, const google::protobuf::Message& request,
+              google::protobuf::Message& response, const std::string& token = "");
+
+  const std::shared_ptr<grpc::Channel> channel_;
+  // Plain reads, such as the one before a commit, do not wait for the log.
+  ReadBatches plain_{std::bind_front(&EtcdSocket::send, this), kPatience / 10};
+  ReadBatches ordered_{std::bind_front(&EtcdSocket::send, this), kPatience / 10};
+  Mutex mutex_;
+  // By the revision up to which each has been read, and with the time of that.
+  std::multimap<Revision, std::pair<std::shared_ptr<EtcdWatch>, Instant>> watches_
+      GUARDED_BY(mutex_);
+};
+
+}  // namespace caravan

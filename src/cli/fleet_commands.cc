@@ -265,7 +265,7 @@ Result<Report> pause(const Client& client, const SteerFlags& flags) {
 }
 
 Status prepare_to_run(const Client& client, const SteerFlags& flags, Roll& roll) {
-  if (roll.seal() != seal_of(roll, client.security())) {
+  if (roll.seal() != signature_of(roll, client.security())) {
     return error(
         Code::kPermissionDenied,
         "roll {0} was not stored with this operator's key, so its hook is not trusted; use "
@@ -276,7 +276,7 @@ Status prepare_to_run(const Client& client, const SteerFlags& flags, Roll& roll)
   if (flags.restart.expect_restart() || flags.restart.no_restart()) {
     roll.mutable_options()->set_expect_restart(flags.restart.expect_restart());
     roll.mutable_options()->set_no_restart(flags.restart.no_restart());
-    roll.set_seal(seal_of(roll, client.security()));
+    roll.set_seal(signature_of(roll, client.security()));
   }
   return check_restart_is_stated(roll.options());
 }

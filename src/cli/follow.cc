@@ -38,15 +38,15 @@ Migration cancel_and_follow(const Client& client, const Migration& last) {
 
 Exit exit_for(const Migration& status) {
   switch (verdict_on(status)) {
-    case Verdict::kDone:
+    case Resolution::kDone:
       return Exit::kDone;
-    case Verdict::kRefused:
+    case Resolution::kRefused:
       return Exit::kRefused;
-    case Verdict::kAborted:
+    case Resolution::kAborted:
       return Exit::kAborted;
-    case Verdict::kDamaged:
+    case Resolution::kDamaged:
       return Exit::kFailed;
-    case Verdict::kUnsettled:
+    case Resolution::kUnsettled:
       break;
   }
   return Exit::kUnsettled;

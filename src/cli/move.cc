@@ -21,7 +21,7 @@ namespace {
 using api::Migration;
 
 GivenUp given_up_for(const api::MigrationOptions& options) {
-  return [deadline = deadline_for(options)] {
+  return [deadline = time_limit_for(options)] {
     return stopped_waiting || (deadline && Clock::now() > *deadline);
   };
 }
@@ -80,7 +80,7 @@ Result<Report> move_as_named(const Client& client, const MoveFlags& flags, bool 
   ASSIGN_OR_RETURN(Migration status,
                    start_migration(client, flags.source, request, flags.ignore_rules,
                                    given_up_for(flags.options)));
-  const std::optional<Instant> deadline = deadline_for(flags.options);
+  const std::optional<Instant> deadline = time_limit_for(flags.options);
   if (!flags.dry_run) {
     ASSIGN_OR_RETURN(status, wait_until_recorded(client, status));
     if (!flags.detach)
@@ -129,7 +129,7 @@ Result<Report> move_to_neighbours(const Client& client, const MoveFlags& flags) 
   announce_dry_run(flags);
   catch_interrupts();
   ASSIGN_OR_RETURN(PlacedDrain placed, place_drain(client, order));
-  const std::optional<Instant> deadline = deadline_for(flags.options);
+  const std::optional<Instant> deadline = time_limit_for(flags.options);
   for (Migration& status : placed.migrations) {
     if (flags.detach || stopped_waiting || is_final(status)) continue;
     tell(fmt::format("Migration {}: {} to {}\n", status.id(), flags.source, status.destination()));
@@ -195,7 +195,7 @@ Result<Report> drain(const Client& client, const MoveFlags& flags) {
   // Found now, because etcd may be away afterwards.
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
   ASSIGN_OR_RETURN(const Cordon before, read_cordon(client.store(), flags.source));
-  const std::optional<Instant> deadline = deadline_for(flags.options);
+  const std::optional<Instant> deadline = time_limit_for(flags.options);
   ASSIGN_OR_RETURN(Report report, flags.destination.empty()
                                       ? move_to_neighbours(client, flags)
                                       : move_as_named(client, flags, /*drain=*/true));

@@ -12,11 +12,11 @@ namespace caravan::member {
 namespace {
 
 using State = Sighting::State;
-using Step = Verdict::Step;
+using Step = Guidance::Step;
 using Sightings = std::vector<Sighting>;
 
 template <typename... Args>
-Verdict wait(fmt::format_string<Args...> format, Args&&... args) {
+Guidance wait(fmt::format_string<Args...> format, Args&&... args) {
   return {Step::kWait, fmt::format(format, std::forward<Args>(args)...)};
 }
 
@@ -44,7 +44,7 @@ std::string token_of(const Sightings& all) {
   return fmt::format("caravan-{:016x}", token);
 }
 
-Verdict behind_a_majority(const Disk& disk, const Sightings& working) {
+Guidance behind_a_majority(const Disk& disk, const Sightings& working) {
   if (disk.cluster_id() == working.front().disk.cluster_id()) return {Step::kFollow};
   if (disk.holds() == Disk::LOG) {
     return wait(
@@ -62,7 +62,7 @@ Verdict behind_a_majority(const Disk& disk, const Sightings& working) {
 
 }  // namespace
 
-Verdict judge(const std::string& name, const Disk& disk, const Sightings& others) {
+Guidance judge(const std::string& name, const Disk& disk, const Sightings& others) {
   Sightings all = others;
   all.push_back({name, State::kWaiting, disk});
   const size_t majority = all.size() / 2 + 1;

@@ -31,7 +31,7 @@ struct Sighting {
   std::string url;  // Of its registry, if it works.
 };
 
-struct Verdict {
+struct Guidance {
   enum class Step {
     kWait,
     kPledge,
@@ -44,7 +44,7 @@ struct Verdict {
   std::string text;  // Why it waits, the token to pledge, or the registry through which to rejoin.
 };
 
-Verdict judge(const std::string& name, const Disk& disk, const std::vector<Sighting>& others);
+Guidance judge(const std::string& name, const Disk& disk, const std::vector<Sighting>& others);
 
 // The seat that the cluster has at this member's address or in its name, or null. An error if
 // the cluster has a member that `peers` does not list, since the two are then not of one mind.

@@ -10,7 +10,7 @@ namespace caravan::member {
 namespace {
 
 using State = Sighting::State;
-using Step = Verdict::Step;
+using Step = Guidance::Step;
 using testing::HasSubstr;
 
 constexpr uint64_t kOurs = 7;
@@ -41,7 +41,7 @@ const Sighting kWorksApart{"", State::kWorking, log_to(0, 0, kTheirs), "url"};
 Sighting waits(const Disk& disk) { return {"", State::kWaiting, disk}; }
 
 // It is "m", and the others are "a", "b" and so on.
-Verdict verdict_on(const Disk& disk, std::vector<Sighting> others) {
+Guidance verdict_on(const Disk& disk, std::vector<Sighting> others) {
   char name = 'a';
   for (Sighting& other : others) other.name = name++;
   return judge("m", disk, others);
@@ -93,7 +93,7 @@ TEST(GuardTest, Judges) {
       {"two of five", own, {kWorks, kSilent, kRuns, kWorks}, Step::kWait, "no answer"},
   };
   for (const auto& each : cases) {
-    const Verdict verdict = verdict_on(each.disk, each.others);
+    const Guidance verdict = verdict_on(each.disk, each.others);
     EXPECT_EQ(verdict.step, each.step) << each.when << ": " << verdict.text;
     EXPECT_THAT(verdict.text, HasSubstr(each.text)) << each.when;
   }
@@ -113,7 +113,7 @@ uint64_t form_a_cluster(uint64_t seed) {
         std::ranges::count(all, State::kWaiting, &Sighting::state) < 2)
       member.state = State::kWorking;
     if (member.state != State::kWaiting) continue;
-    const Verdict verdict = judge(member.name, member.disk, {all[0], all[1]});
+    const Guidance verdict = judge(member.name, member.disk, {all[0], all[1]});
     EXPECT_NE(verdict.step, Step::kRejoin);
     if (verdict.step == Step::kPledge) {
       member.disk.set_holds(Disk::PLEDGE);

@@ -30,7 +30,7 @@
 namespace caravan::member {
 namespace {
 
-using Step = Verdict::Step;
+using Step = Guidance::Step;
 
 constexpr Duration kGuardPause = 200ms;
 constexpr Duration kStartPause = 5ms;
@@ -55,9 +55,9 @@ class Process {
 
  private:
   Status serve();
-  Result<Verdict> guard(Disk& disk, Instant deadline);
+  Result<Guidance> guard(Disk& disk, Instant deadline);
   Result<std::string> take_new_seat(const std::string& through, const Disk& disk);
-  Result<FirstStart> prepare(const Verdict& verdict, const Disk& disk);
+  Result<FirstStart> prepare(const Guidance& verdict, const Disk& disk);
   Result<int> watch_etcd();
   void tend(Notifier& over);
   bool open();
@@ -118,7 +118,7 @@ Status Process::run() {
 Status Process::serve() {
   ASSIGN_OR_RETURN(Disk disk, folder_.inspect());
   for (Instant deadline = kNever;;) {
-    ASSIGN_OR_RETURN(const Verdict verdict, guard(disk, deadline));
+    ASSIGN_OR_RETURN(const Guidance verdict, guard(disk, deadline));
     ASSIGN_OR_RETURN(const FirstStart first, prepare(verdict, disk));
     agreement_ = Agreement::kUnknown;
     if (disk.holds() == Disk::LOG) folder_.renew_witness().IgnoreError();
@@ -145,7 +145,7 @@ Status Process::serve() {
   }
 }
 
-Result<Verdict> Process::guard(Disk& disk, Instant deadline) {
+Result<Guidance> Process::guard(Disk& disk, Instant deadline) {
   const Peers& peers = options_.peers;
   std::unique_ptr<PeerPort> port;
   if (!peers.others.empty()) {
@@ -165,14 +165,14 @@ Result<Verdict> Process::guard(Disk& disk, Instant deadline) {
   while (true) {
     if (disk.holds() == Disk::LOG && folder_.take_voucher()) {
       spdlog::warn("an operator has vouched for this member's disk");
-      return Verdict{Step::kLead};
+      return Guidance{Step::kLead};
     }
     std::vector<Sighting> others(peers.others.size());
     std::vector<Task> looks;
     for (size_t i = 0; i < others.size(); ++i)
       looks.emplace_back([&, i] { others[i] = look_at(peers.others[i], options_.security); });
     looks.clear();
-    Verdict verdict = judge(peers.self.name, disk, others);
+    Guidance verdict = judge(peers.self.name, disk, others);
     if (verdict.step == Step::kWait) {
       if (Clock::now() > deadline)
         return error(Code::kInternal, "etcd did not start; its log, above, says why");
@@ -185,7 +185,7 @@ Result<Verdict> Process::guard(Disk& disk, Instant deadline) {
       return verdict;
     } else if (const Result<std::string> members = take_new_seat(verdict.text, disk);
                members.ok()) {
-      return Verdict{Step::kRejoin, *members};
+      return Guidance{Step::kRejoin, *members};
     } else {
       enter(View::WAITING, "it needs a new seat: " + message_of(members.status()));
       RETURN_IF_ERROR(pause(kGuardPause));
@@ -245,7 +245,7 @@ Result<std::string> Process::take_new_seat(const std::string& through, const Dis
   return seated.to_string();
 }
 
-Result<FirstStart> Process::prepare(const Verdict& verdict, const Disk& disk) {
+Result<FirstStart> Process::prepare(const Guidance& verdict, const Disk& disk) {
   if (verdict.step == Step::kRejoin) return FirstStart{verdict.text};
   if (disk.holds() == Disk::PLEDGE) RETURN_IF_ERROR(folder_.unpack(disk, options_.peers));
   return FirstStart{options_.peers.to_string(), disk.token()};

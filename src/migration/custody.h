@@ -6,7 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "hypervisor/hypervisor.h"
-#include "migration/protocol/turn.h"
+#include "migration/protocol/reaction.h"
 
 namespace caravan {
 

@@ -414,7 +414,7 @@ bool Destination::in_doubt() const {
 
 bool Destination::committed() const {
   const auto* over = std::get_if<destination_commit::Over>(&protocol_.state().commit);
-  return over != nullptr && over->end.verdict == Verdict::kCommitted;
+  return over != nullptr && over->end.verdict == Conclusion::kCommitted;
 }
 
 std::vector<std::string> Destination::moved() const {

@@ -63,7 +63,7 @@ void Exporter::send_offer() {
     const char* const why = group_.lendable() ? "the source has no frames to spare for a loan"
                                               : "these VMs cannot be lent";
     if (const Status fits = planner_.check_stop(situation_, why); !fits.ok())
-      return source_.tell(protocol::GiveUp{message_of(fits), protocol::Verdict::kRefused});
+      return source_.tell(protocol::GiveUp{message_of(fits), protocol::Conclusion::kRefused});
   }
   offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
   offer_.set_max_stall_us(max_stall() / 1us);
@@ -217,7 +217,7 @@ void Exporter::end_dry_run_if_due() {
   if (source_.now() - *admitted_at_ <= policy::probe_time(source_.round_trip())) return;
   const Status fits = growth_->check_offer(gauge_.pages_per_s(), source_.terms().destination);
   source_.tell(protocol::GiveUp{
-      message_of(fits), fits.ok() ? protocol::Verdict::kFits : protocol::Verdict::kRefused});
+      message_of(fits), fits.ok() ? protocol::Conclusion::kFits : protocol::Conclusion::kRefused});
 }
 
 policy::Guests Exporter::due(bool may_hand_over) {

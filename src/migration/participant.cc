@@ -129,14 +129,15 @@ void Participant::link_failed(const Status& why) {
   tell(
       protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer(), message_of(why))),
                          /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_,
-                         protocol::Verdict::kAborted, heard_at_});
+                         protocol::Conclusion::kAborted, heard_at_});
   wake(Duty::kAttend);
 }
 
 // Nothing has begun, so a peer that etcd no longer shows alive is not worth waiting for.
 void Participant::first_link_failed(const Status& why) {
   link_up_ = false;
-  tell(protocol::LinkLost{tidy_text(message_of(why)), /*reset=*/true, protocol::Verdict::kRefused});
+  tell(protocol::LinkLost{tidy_text(message_of(why)), /*reset=*/true,
+                          protocol::Conclusion::kRefused});
 }
 
 void Participant::relinked() {

@@ -14,17 +14,17 @@ using namespace protocol::source_commit;
 using namespace protocol::source_loan;
 using api::Migration;
 
-Migration::State state_for(Verdict verdict) {
+Migration::State state_for(Conclusion verdict) {
   switch (verdict) {
-    case Verdict::kAborted:
+    case Conclusion::kAborted:
       return Migration::ABORTED;
-    case Verdict::kRefused:
+    case Conclusion::kRefused:
       return Migration::REFUSED;
-    case Verdict::kFits:
+    case Conclusion::kFits:
       return Migration::FITS;
-    case Verdict::kUnconfirmed:
+    case Conclusion::kUnconfirmed:
       return Migration::UNCONFIRMED;
-    case Verdict::kCommitted:
+    case Conclusion::kCommitted:
       break;
   }
   return Migration::COMMITTED;

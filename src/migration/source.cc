@@ -114,7 +114,7 @@ Status Source::handle(Lane, const Message& message) {
 
   if (is<Offering>(copy) && header.has_accept()) return on_accept(header.accept());
   if (is<Offering>(copy) && header.has_refuse())
-    tell(GiveUp{tidy_text(header.refuse().reason()), Verdict::kRefused});
+    tell(GiveUp{tidy_text(header.refuse().reason()), Conclusion::kRefused});
   if (is<SendingMaps>(copy) && header.has_ready()) return on_ready(header.ready());
   if (!is<Copying>(copy)) return reject_data(header);
   if (header.has_fetch()) return exporter_.fetch(header.fetch());

@@ -136,17 +136,18 @@ class Registry {
   // The same, before the source gives leave, and so that its next agent knows that it may have.
   Status record_leave(const Incarnation& self, const records::Migration& move, uint32_t attempt);
   // What stands after a proposal. There is neither if the proposal was not allowed.
-  struct Verdict {
+  struct AfterProposal {
     std::optional<Outcome> outcome;
     bool retracted = false;  // The leave of that attempt.
   };
   // The commit point. Each is one write, which is made unless there is an outcome already. Only the
   // latest agent of an open migration's end can commit, and only if the attempt has not been
   // retracted; only that of its source can retract. DATA_LOSS if the migration has no record.
-  Result<Verdict> commit(const Incarnation& self, const records::Migration& move, uint32_t attempt);
-  Result<Verdict> retract(const Incarnation& self, const records::Migration& move,
-                          uint32_t attempt);
-  Result<Verdict> abort(const Incarnation& self, const std::string& id);
+  Result<AfterProposal> commit(const Incarnation& self, const records::Migration& move,
+                               uint32_t attempt);
+  Result<AfterProposal> retract(const Incarnation& self, const records::Migration& move,
+                                uint32_t attempt);
+  Result<AfterProposal> abort(const Incarnation& self, const std::string& id);
   // A destination's proposal, which is one to abort if it is not allowed.
   Result<Outcome> decide(const Incarnation& self, const std::string& id, Outcome proposal);
   // After a commit: points each VM's own key at the destination, with the next epoch. Either side

@@ -107,7 +107,7 @@ const char* World::unsafe() const {
     if (given_up ? !etcd_.lists(guest) : moved)
       return "P9: the source is wrong about which guests have moved";
     // A copy in quarantine says that the destination has lost the guest, which it must have said.
-    if (end->verdict == Verdict::kCommitted && !contains(source_.vouched_for, guest) &&
+    if (end->verdict == Conclusion::kCommitted && !contains(source_.vouched_for, guest) &&
         (here.standing != Standing::kQuarantined || !etcd_.has_word_on(guest)) && !here.killed)
       return "P9: the source says `committed` of a guest for which it has no word";
   }

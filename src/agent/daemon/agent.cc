@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "agent/daemon/badge.h"
 #include "agent/daemon/cap.h"
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
@@ -18,7 +19,6 @@
 #include "agent/daemon/port_ledger.h"
 #include "agent/daemon/ports.h"
 #include "agent/daemon/state_folder.h"
-#include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/settlement.h"
@@ -104,23 +104,23 @@ Status outlast_predecessor(const AgentOptions& options, const sigset_t& endings)
   });
 }
 
-// The state folder's token counts only if it finds something. Otherwise this waits for etcd's.
+// The state folder's badge counts only if it finds something. Otherwise this waits for etcd's.
 Result<Orphans> find_inheritance(const AgentOptions& options, HostRegistry& registry,
                                  const sigset_t& endings) {
-  if (const std::optional<std::string> remembered = remembered_token(options)) {
+  if (const std::optional<std::string> remembered = remembered_badge(options)) {
     ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*remembered, search_for(options, endings)));
     if (orphans.arena) return orphans;
   }
-  Result<std::string> token;
+  Result<std::string> badge;
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
-    return (token = recorded_token(registry, options, search_for(options, endings))).status();
+    return (badge = recorded_badge(registry, options, search_for(options, endings))).status();
   }));
   const Search search = search_for(options, endings);
-  ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*token, search));
+  ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*badge, search));
   if (orphans.arena) return orphans;
   // etcd's may be from an earlier life of the host, as after a restore.
-  ASSIGN_OR_RETURN(const std::string other, token_of_guests(options, search));
-  if (other == *token) return orphans;
+  ASSIGN_OR_RETURN(const std::string other, badge_of_guests(options, search));
+  if (other == *badge) return orphans;
   ASSIGN_OR_RETURN(Orphans others, find_orphans(other, search));
   return others.arena ? std::move(others) : std::move(orphans);
 }
@@ -151,7 +151,7 @@ Result<Fd> open_guest_log(const AgentOptions& options) {
 }
 
 Result<Spawner> make_spawner(const AgentOptions& options, const HostClaim& claim) {
-  remember_token(options, claim.token());
+  remember_badge(options, claim.badge());
   ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
   return Spawner{guest_program(), claim, std::move(log)};
 }
@@ -169,7 +169,7 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
   records::Host record;
   record.set_name(options.name);
   record.set_version(CARAVAN_VERSION);
-  record.set_token(orphans.claim.token());
+  record.set_badge(orphans.claim.badge());
   record.set_network(this_network());
   record.set_api_address(ports.api_address().to_string());
   record.set_data_address(ports.data_address().to_string());
@@ -197,7 +197,7 @@ Result<Incarnation> join_fleet(HostRegistry& registry, const AgentOptions& optio
                                const records::Host& record, const Residents& residents,
                                const sigset_t& endings) {
   const auto attempt = [&]() -> Result<Incarnation> {
-    RETURN_IF_ERROR(confirm_token(registry, options, record.token(), search_for(options, endings)));
+    RETURN_IF_ERROR(confirm_badge(registry, options, record.badge(), search_for(options, endings)));
     RETURN_IF_ERROR(confirm_machine(registry, options, residents));
     return registry.register_host(record);
   };

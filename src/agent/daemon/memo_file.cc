@@ -4,7 +4,7 @@
 #include <google/protobuf/util/delimited_message_util.h>
 #include <unistd.h>
 
-#include "agent/daemon/token.h"
+#include "agent/daemon/badge.h"
 #include "base/file.h"
 #include "base/own_address.h"
 #include "base/random.h"

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/daemon/token.h"
+#include "agent/daemon/badge.h"
 #include "hypervisor/process/orphans.h"
 
 namespace caravan {

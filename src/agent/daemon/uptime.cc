@@ -8,7 +8,7 @@
 #include <fstream>
 #include <functional>
 
-#include "agent/daemon/token.h"
+#include "agent/daemon/badge.h"
 #include "base/number.h"
 
 namespace caravan {
@@ -59,8 +59,8 @@ Uptime::Uptime(const AgentOptions& options)
   std::string state;
   const bool noted = std::ifstream(file_) >> boot >> began_ms >> state && boot == this_boot();
   if (noted && began_ms >= 0 && began_ms <= since_boot() / 1ms) last_host_began_ = began_ms * 1ms;
-  // A token shows that there was an agent. If its note has been lost, it counts as stopped.
-  const bool died = noted ? state == kRunning : !remembered_token(options);
+  // A badge shows that there was an agent. If its note has been lost, it counts as stopped.
+  const bool died = noted ? state == kRunning : !remembered_badge(options);
   host_began_ = died ? process_began("self") : last_host_began_;
 }
 

@@ -76,7 +76,7 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool 
                                    : opened;
     skipped_ = silent && skip_if_silent;
     if (!silent || skipped_)
-      source_->tell(protocol::GiveUp{message_of(why), protocol::Verdict::kRefused});
+      source_->tell(protocol::GiveUp{message_of(why), protocol::Conclusion::kRefused});
     source_->first_link_failed(why);
   }
   driver_.plug_in(link.value_or(nullptr), [this]() REQUIRES(host_lock) { pass_fault_point(); });

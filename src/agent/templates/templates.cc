@@ -31,16 +31,16 @@ Status check_upload_is_over(const TemplateHeader& header,
 }  // namespace
 
 // Waits until nobody else is changing a name. Make it and destroy it with the lock.
-class Templates::Turn {
+class Templates::Exclusive {
  public:
-  Turn(Templates& templates, const std::string& name) REQUIRES(host_lock)
+  Exclusive(Templates& templates, const std::string& name) REQUIRES(host_lock)
       : state_(templates.state_of(name)) {
     templates.host_.lock.wait_until([&] { return !std::exchange(state_->busy, true); },
                                     Duration::max());
   }
-  Turn(const Turn&) = delete;
-  Turn& operator=(const Turn&) = delete;
-  ~Turn() { state_->busy = state_->closed = state_->provisional = false; }
+  Exclusive(const Exclusive&) = delete;
+  Exclusive& operator=(const Exclusive&) = delete;
+  ~Exclusive() { state_->busy = state_->closed = state_->provisional = false; }
 
   State& operator*() const { return *state_; }
   State* operator->() const { return state_.get(); }
@@ -95,7 +95,7 @@ Result<api::Template> Templates::import_copy(const api::TemplateFile& label, Tem
 
 Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins& frames,
                                       Origin origin) {
-  const Turn state(*this, label.header().name());
+  const Exclusive state(*this, label.header().name());
   const bool is_new = state->provisional = !state->shelf.may_have(label.digest());
   RETURN_IF_ERROR(state->record.keep(label, frames, origin));
   if (!is_new) state->undoable.reset();
@@ -125,7 +125,7 @@ Result<TemplateIdentity> Templates::resolve(const std::string& name, TemplateUse
       own->shelf.empty() || (meant.ok() && own->shelf.held() == *meant))
     return meant;
 
-  const Turn state(*this, name);
+  const Exclusive state(*this, name);
   const bool had_copy = state->shelf.copy().has_value();
   if (state->shelf.unsure()) state->record.repair().IgnoreError();
   RETURN_IF_ERROR(state->record.report_and_load());
@@ -142,7 +142,7 @@ Result<TemplateIdentity> Templates::resolve(const std::string& name, TemplateUse
 
 Status Templates::remove(const std::string& name, bool force, const std::string& digest) {
   const Locked locked(host_.lock);
-  const Turn state(*this, name);
+  const Exclusive state(*this, name);
   // A file goes as damaged only if it still is.
   if (!force && !state->shelf.all_usable()) state->record.repair().IgnoreError();
   return remove_in_turn(*state, force, digest);
@@ -150,7 +150,7 @@ Status Templates::remove(const std::string& name, bool force, const std::string&
 
 Status Templates::remove_if_unused(const std::string& name, bool force, const std::string& digest) {
   const Locked locked(host_.lock);
-  const Turn state(*this, name);
+  const Exclusive state(*this, name);
   if (!state->shelf.empty()) RETURN_IF_ERROR(state->record.report());  // It may have missed a pick.
   const records::Holding own = state->shelf.possible_copies();
   const auto meant = std::ranges::find(own.copies(), false, &records::Template::untagged);
@@ -208,7 +208,7 @@ Status Templates::while_in_use(const std::string& name, const std::function<Stat
 
 void Templates::undo_import(const std::string& name) {
   const Locked locked(host_.lock);
-  const Turn state(*this, name);
+  const Exclusive state(*this, name);
   if (const auto own = state->shelf.copy(); own && state->only_fetched)
     remove_in_turn(*state, /*force=*/false, own->digest).IgnoreError();
 }
@@ -223,7 +223,7 @@ void Templates::note_request(const std::string& name, uint64_t id) {
 
 Status Templates::undo_fetch(const std::string& name, uint64_t id, bool was_new) {
   const Locked locked(host_.lock);
-  const Turn state(*this, name);
+  const Exclusive state(*this, name);
   state->closed = true;
   const std::optional<State::Request> request = state->undoable;
   if (!request || request->id != id || state->users > 0) {
@@ -245,7 +245,8 @@ api::TemplateList Templates::check(const std::set<std::string>& names) {
     const Locked locked(host_.lock);
     list_files().IgnoreError();
     for (const std::string& name : this->names()) {
-      if (names.empty() || names.contains(name)) Turn(*this, name)->record.repair().IgnoreError();
+      if (names.empty() || names.contains(name))
+        Exclusive(*this, name)->record.repair().IgnoreError();
     }
   }
   api::TemplateList after = list();
@@ -260,7 +261,7 @@ api::TemplateList Templates::confirm(const std::set<std::string>& names) {
   const Locked locked(host_.lock);
   for (const api::Template& each : checked.templates()) {
     if (each.held()) {
-      const Turn state(*this, each.name());  // An undo may be under way.
+      const Exclusive state(*this, each.name());  // An undo may be under way.
       if (!state->shelf.copy(each.digest())) continue;
       state->undoable.reset();
     }
@@ -318,14 +319,14 @@ Status Templates::for_each_record(Status (TemplateRecord::*step)(), bool records
   const Locked locked(host_.lock);
   const bool may_be_deleted = records_may_be_old && list_files().ok();
   for (const std::string& name : recorded) {
-    const Turn state(*this, name);
+    const Exclusive state(*this, name);
     state->record.unsettle();
     if (state->shelf.has_files()) continue;
     if (!may_be_deleted || !without_lock(host_, [&] { return folder_.was_removed(name); }))
       state->record.miss_files();
   }
   for (const std::string& name : names()) {
-    const Turn state(*this, name);
+    const Exclusive state(*this, name);
     if (!state->shelf.empty() || !state->record.settled()) RETURN_IF_ERROR((state->record.*step)());
   }
   return ok();
@@ -338,7 +339,7 @@ Status Templates::restore(bool records_may_be_old) {
     if (!listing.ok() && !absl::IsNotFound(listing.status()))
       warn_of_template(host_, "files", message_of(listing.status()));
     for (const auto& [name, files] : listing.value_or(TemplateListing()))
-      Turn(*this, name)->shelf.take_up(files);
+      Exclusive(*this, name)->shelf.take_up(files);
     for (const auto& [slot, entry] : host_.store().templates().entries()) {
       if (entry.held) state_of(entry.identity.name);
     }
@@ -360,13 +361,13 @@ Duration Templates::repair_files() {
     const auto state = state_of(name);
     if (state->shelf.lacks_any(listing[name]) ||
         (host_.lock.now() >= state->rests_until && state->shelf.needs_repair())) {
-      const bool repaired = Turn(*this, name)->record.repair().ok();
+      const bool repaired = Exclusive(*this, name)->record.repair().ok();
       state->rest = !repaired                   ? kAfterFailure
                     : state->shelf.all_usable() ? Duration()
                                                 : std::min(2 * state->rest + 1s, kLongestRest);
       state->rests_until = host_.lock.now() + state->rest;
     }
-    if (!state->record.settled()) Turn(*this, name)->record.report_and_load().IgnoreError();
+    if (!state->record.settled()) Exclusive(*this, name)->record.report_and_load().IgnoreError();
   }
   std::erase_if(states_, [](const auto& each) REQUIRES(host_lock) {
     const std::shared_ptr<State>& state = each.second;

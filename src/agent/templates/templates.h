@@ -105,7 +105,7 @@ class Templates {
     Duration rest{};                  // It grows while repairs do not help.
     Instant rests_until{};
   };
-  class Turn;
+  class Exclusive;
 
   // It is forgotten only while nobody has the pointer.
   std::shared_ptr<State> state_of(const std::string& name) REQUIRES(host_lock);

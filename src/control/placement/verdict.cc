@@ -19,7 +19,7 @@ bool has_been_revoked(const Client& client, const std::string& host) {
 
 }  // namespace
 
-std::optional<Instant> deadline_for(const api::MigrationOptions& options) {
+std::optional<Instant> time_limit_for(const api::MigrationOptions& options) {
   if (options.timeout_ms() == 0) return std::nullopt;
   return Clock::now() + options.timeout_ms() * 1ms + kAbortPatience;
 }
@@ -58,12 +58,12 @@ Migration cancel_and_await(const Client& client, Migration last, const OnStatus&
   return last;
 }
 
-Verdict verdict_on(const Migration& status) {
-  if (status.state() == Migration::REFUSED) return Verdict::kRefused;
-  if (status.state() == Migration::ABORTED) return Verdict::kAborted;
+Resolution verdict_on(const Migration& status) {
+  if (status.state() == Migration::REFUSED) return Resolution::kRefused;
+  if (status.state() == Migration::ABORTED) return Resolution::kAborted;
   if (status.quarantined_vms_size() + status.resolved_vms_size() + status.missing_vms_size() > 0)
-    return Verdict::kDamaged;
-  return is_final(status) ? Verdict::kDone : Verdict::kUnsettled;
+    return Resolution::kDamaged;
+  return is_final(status) ? Resolution::kDone : Resolution::kUnsettled;
 }
 
 bool may_have_harmed_vms(const Status& error) {

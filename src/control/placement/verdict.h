@@ -20,7 +20,7 @@ struct Patience {
 };
 
 // When a migration that starts now should be over at the latest.
-std::optional<Instant> deadline_for(const api::MigrationOptions& options);
+std::optional<Instant> time_limit_for(const api::MigrationOptions& options);
 
 // Sees each status, and says whether to go on waiting. It may be empty.
 using OnStatus = std::function<bool(const api::Migration&)>;
@@ -34,8 +34,8 @@ api::Migration await_end(const Client& client, api::Migration last, const Patien
 api::Migration cancel_and_await(const Client& client, api::Migration last,
                                 const OnStatus& on_status = {});
 
-enum class Verdict { kDone, kRefused, kAborted, kDamaged, kUnsettled };
-Verdict verdict_on(const api::Migration& status);
+enum class Resolution { kDone, kRefused, kAborted, kDamaged, kUnsettled };
+Resolution verdict_on(const api::Migration& status);
 // DATA_LOSS if it has left VMs in quarantine or missing. An error that `is_unsettled` if it has not
 // ended. Copies that an operator has revived or discarded are no longer its concern.
 Status check_ended_safely(const api::Migration& status);

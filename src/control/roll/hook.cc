@@ -162,14 +162,15 @@ std::string plan_of(const api::Roll& roll) {
   return bytes_of(plan);
 }
 
-std::string seal_of(const api::Roll& roll, const Security& security) {
+std::string signature_of(const api::Roll& roll, const Security& security) {
   const std::string key = security ? security->credentials()->key : "";
   const std::string text = plan_of(roll);
-  std::array<unsigned char, 32> seal{};
+  std::array<unsigned char, 32> signature{};
   CHECK(::HMAC(::EVP_sha256(), key.data(), static_cast<int>(key.size()),
-               reinterpret_cast<const unsigned char*>(text.data()), text.size(), seal.data(),
+               reinterpret_cast<const unsigned char*>(text.data()), text.size(), signature.data(),
                nullptr) != nullptr);
-  return absl::BytesToHexString({reinterpret_cast<const char*>(seal.data()), seal.size()});
+  return absl::BytesToHexString(
+      {reinterpret_cast<const char*>(signature.data()), signature.size()});
 }
 
 Status check_restart_is_stated(const api::RollOptions& options) {

@@ -4,7 +4,7 @@
 //
 // It is stored with the roll, for whoever takes over. Only operators can write a roll. But one
 // operator must not run commands on another's machine either, so a hook is
-// taken from etcd only if it bears a seal that takes one's own key to make.
+// taken from etcd only if it bears a signature that takes one's own key to make.
 
 #include <functional>
 #include <string>
@@ -21,7 +21,7 @@ namespace caravan {
 std::string bytes_of(const api::Roll& roll);
 // What the operator has ordered: the roll's id, options and hosts, as bytes.
 std::string plan_of(const api::Roll& roll);
-std::string seal_of(const api::Roll& roll, const Security& security);
+std::string signature_of(const api::Roll& roll, const Security& security);
 
 // INVALID_ARGUMENT if there is a hook, and nobody has said whether it reboots its host. The wrong
 // guess would fill a host that is about to go down.

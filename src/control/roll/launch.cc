@@ -31,7 +31,7 @@ Result<api::Roll> start_roll(const Client& client, api::Roll roll) {
   Store& store = client.store();
   if (!roll.options().exec().empty()) RETURN_IF_ERROR(check_nobody_awaited(store, "begin a hook"));
   roll.set_started_by(client.operator_name());
-  roll.set_seal(seal_of(roll, client.security()));
+  roll.set_seal(signature_of(roll, client.security()));
   RETURN_IF_ERROR(forget_old_rolls(store, kRollsKept));
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     const Result<std::optional<StoredRoll>> written = write_roll(client, {}, roll);
@@ -59,7 +59,7 @@ Result<api::Roll> amend_roll(const Client& client, const std::string& id,
     RETURN_IF_ERROR(check_restart_is_stated(wanted));
     const bool same =
         google::protobuf::util::MessageDifferencer::Equivalent(wanted, roll.options());
-    if (roll.runner_alive() && roll.seal() != seal_of(roll, client.security())) {
+    if (roll.runner_alive() && roll.seal() != signature_of(roll, client.security())) {
       if (same) return ok();
       return error(Code::kFailedPrecondition,
                    "roll {} has other options than these, and {} runs it under another operator's "
@@ -67,7 +67,7 @@ Result<api::Roll> amend_roll(const Client& client, const std::string& id,
                    id, roll.runner());
     }
     *roll.mutable_options() = wanted;
-    roll.set_seal(seal_of(roll, client.security()));
+    roll.set_seal(signature_of(roll, client.security()));
     return ok();
   });
 }

@@ -89,7 +89,7 @@ Status RollMoves::carry_out(const std::string& source, const api::MigrationOptio
                             const std::function<Result<Migration>(const DrainOrder&)>& start) {
   std::string id;
   DrainOrder order{.source = source, .options = options};
-  order.given_up = [this, deadline = deadline_for(options)] {
+  order.given_up = [this, deadline = time_limit_for(options)] {
     return directive_ != Directive::kGoOn || (deadline && Clock::now() > *deadline);
   };
   order.before_start = [&](api::StartMigrationRequest& request) {
@@ -104,16 +104,16 @@ Status RollMoves::carry_out(const std::string& source, const api::MigrationOptio
   } else if (!has_seen_the_end()) {
     // Whatever went wrong afterwards, that one may have begun.
     ASSIGN_OR_RETURN(const Migration latest, settle(options));
-    if (verdict_on(latest) != Verdict::kRefused) status = latest;
+    if (verdict_on(latest) != Resolution::kRefused) status = latest;
   }
   RETURN_IF_ERROR(status.status());
   RETURN_IF_ERROR(account_for(*status));
-  const Verdict verdict = verdict_on(*status);
-  if (verdict == Verdict::kDone) return ok();
-  if (verdict == Verdict::kDamaged) {
+  const Resolution verdict = verdict_on(*status);
+  if (verdict == Resolution::kDone) return ok();
+  if (verdict == Resolution::kDamaged) {
     return error(Code::kAborted, "VMs of migration {} were revived or discarded", status->id());
   }
-  return error(verdict == Verdict::kAborted ? Code::kAborted : Code::kFailedPrecondition,
+  return error(verdict == Resolution::kAborted ? Code::kAborted : Code::kFailedPrecondition,
                "migration {} did not commit: {}", status->id(), status->reason());
 }
 
@@ -184,7 +184,7 @@ Result<Migration> RollMoves::settle(const api::MigrationOptions& options) {
 Result<Migration> RollMoves::see_through(Migration status, Whose whose,
                                          const api::MigrationOptions& options) {
   const absl::Cleanup unsay = [this] { say(""); };
-  Patience patience{deadline_for(options)};
+  Patience patience{time_limit_for(options)};
   std::optional<Instant> cancelled;
   Instant next_cancel;
   const auto is_patient = [&] { return !cancelled || Clock::now() - *cancelled < kCancelPatience; };

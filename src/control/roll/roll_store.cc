@@ -53,7 +53,7 @@ Result<api::Roll> head_in(const Snapshot& snapshot, Name id) {
   if (entry == nullptr)
     return error(Code::kNotFound, "there is no roll '{}'; see `caravan fleet list`", id);
   ASSIGN_OR_RETURN(auto roll, decode<api::Roll>(snapshot, head_key(id), validate_head));
-  // The hook is a script, and is kept as it was written. Its seal vouches for it.
+  // The hook is a script, and is kept as it was written. Its signature vouches for it.
   api::Roll written;
   written.ParseFromString(entry->value);
   roll.mutable_options()->set_exec(written.options().exec());

@@ -219,17 +219,17 @@ TEST_P(RollStore, OptionsAreNotChangedUnderAnotherOperatorsRunner) {
   lease.reset();
   const api::Roll amended = must(amend_roll(other, "r1", ordered, hasten));
   EXPECT_EQ(amended.options().max_parallel(), 9);
-  EXPECT_EQ(amended.seal(), seal_of(amended, other.security()));
+  EXPECT_EQ(amended.seal(), signature_of(amended, other.security()));
 }
 
 TEST(Hook, ASealTakesTheOperatorsKeyAndCoversTheCommand) {
   const TestAuthority authority;
   api::Roll roll;
-  const std::string seal = seal_of(roll, authority.of_operator());
-  EXPECT_EQ(seal, seal_of(roll, authority.of_operator()));
-  EXPECT_NE(seal, seal_of(roll, authority.of_host("a")));
+  const std::string seal = signature_of(roll, authority.of_operator());
+  EXPECT_EQ(seal, signature_of(roll, authority.of_operator()));
+  EXPECT_NE(seal, signature_of(roll, authority.of_host("a")));
   roll.mutable_options()->set_exec("mischief");
-  EXPECT_NE(seal, seal_of(roll, authority.of_operator()));
+  EXPECT_NE(seal, signature_of(roll, authority.of_operator()));
 }
 
 TEST(Hook, IsToldItsHostAndItsFailureIsExplained) {

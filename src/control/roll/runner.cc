@@ -197,8 +197,8 @@ class Runner {
     api::Roll next = stored_.roll;
     if (next.runner() != name_) {
       take_over(next, name_);
-      // The seal tells whose the runner is.
-      if (options_.hook) next.set_seal(seal_of(next, client_.security()));
+      // The signature tells whose the runner is.
+      if (options_.hook) next.set_seal(signature_of(next, client_.security()));
     }
     for (const auto& [name, moves] : moves_) moves.write_to(*find_host(next, name));
     for (const auto& [name, ending] : endings) {

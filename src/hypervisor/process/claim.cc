@@ -15,8 +15,8 @@ constexpr int64_t kPlaces = int64_t{1} << 32;
 constexpr int64_t kHosts = int64_t{1} << 30;
 constexpr int64_t kMarks = int64_t{1} << 31;  // Their ranges come after those of all hosts.
 
-int64_t agents_byte_of(const std::string& token) {
-  return HostClaim::tag_of(token) * (1 + kPlaces);
+int64_t agents_byte_of(const std::string& badge) {
+  return HostClaim::tag_of(badge) * (1 + kPlaces);
 }
 
 int64_t first_byte_of(const std::string& mark) {
@@ -74,15 +74,15 @@ Result<std::vector<int64_t>> find_locks(const Fd& file,
 
 }  // namespace
 
-HostClaim::HostClaim(std::string token, std::filesystem::path folder, Marks marks, Fd file)
-    : token_(std::move(token)),
+HostClaim::HostClaim(std::string badge, std::filesystem::path folder, Marks marks, Fd file)
+    : badge_(std::move(badge)),
       folder_(std::move(folder)),
       marks_(std::move(marks)),
       file_(std::move(file)),
-      agents_byte_(agents_byte_of(token_)) {}
+      agents_byte_(agents_byte_of(badge_)) {}
 
-HostClaim::Tag HostClaim::tag_of(const std::string& token) {
-  return static_cast<Tag>(hash_text(token) % kHosts);
+HostClaim::Tag HostClaim::tag_of(const std::string& badge) {
+  return static_cast<Tag>(hash_text(badge) % kHosts);
 }
 
 // Two of each mark are enough to show that there is more than one.
@@ -107,10 +107,10 @@ Result<HostClaim::Place> HostClaim::place_of(int region_file) {
   return static_cast<Place>(status.st_ino);
 }
 
-Result<HostClaim> HostClaim::take(const std::string& token, const std::filesystem::path& folder,
+Result<HostClaim> HostClaim::take(const std::string& badge, const std::filesystem::path& folder,
                                   const Marks& marks) {
   ASSIGN_OR_RETURN(Fd file, open_common_file());
-  HostClaim claim(token, folder, marks, std::move(file));
+  HostClaim claim(badge, folder, marks, std::move(file));
   const int64_t byte = claim.agents_byte_;
   RETURN_IF_ERROR(lock(claim.file_, byte));
   ASSIGN_OR_RETURN(const bool taken, locked_by_others(claim.file_, byte, byte + 1));
@@ -135,8 +135,8 @@ Result<std::vector<Fd>> HostClaim::share_for(int region_file) const {
   ASSIGN_OR_RETURN(Fd network, open_network_file());
   RETURN_IF_ERROR(lock(network, byte));
   for (const std::string& mark : marks_)
-    RETURN_IF_ERROR(lock(network, first_byte_of(mark) + tag_of(token_)));
-  if (!address_.empty()) RETURN_IF_ERROR(lock(network, first_byte_of(address_) + tag_of(token_)));
+    RETURN_IF_ERROR(lock(network, first_byte_of(mark) + tag_of(badge_)));
+  if (!address_.empty()) RETURN_IF_ERROR(lock(network, first_byte_of(address_) + tag_of(badge_)));
   share.push_back(std::move(network));
   return share;
 }

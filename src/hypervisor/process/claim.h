@@ -10,9 +10,9 @@
 // For the sake of an agent that is started in another user namespace, the same bytes are locked in
 // the file of the network namespace, and a guest's in the state folder too, where that can be done.
 //
-// The range follows from the host's token, which can be lost. So a host also has *marks*, which its
+// The range follows from the host's badge, which can be lost. So a host also has *marks*, which its
 // agent can always work out. Each is a range in the network's file, and there a guest locks the
-// byte that stands for its token.
+// byte that stands for its badge.
 
 #include <cstdint>
 #include <filesystem>
@@ -33,17 +33,17 @@ class HostClaim {
   static Result<Place> place_of(int region_file);
 
   using Marks = std::vector<std::string>;
-  // Which byte of a mark is a token's.
+  // Which byte of a mark is a badge's.
   using Tag = int64_t;
-  static Tag tag_of(const std::string& token);
+  static Tag tag_of(const std::string& badge);
   // Those of the guests in this network that bear any of the marks.
   static Result<std::set<Tag>> tags_under(const Marks& marks);
 
   // ALREADY_EXISTS while another agent has it, however frozen that is.
-  static Result<HostClaim> take(const std::string& token, const std::filesystem::path& folder,
+  static Result<HostClaim> take(const std::string& badge, const std::filesystem::path& folder,
                                 const Marks& marks);
 
-  const std::string& token() const { return token_; }
+  const std::string& badge() const { return badge_; }
   // Later guests bear this mark too, which outlasts the host's name and so finds none to adopt.
   // Call it before other threads use the claim.
   void set_address(std::string mark) { address_ = std::move(mark); }
@@ -57,10 +57,10 @@ class HostClaim {
   Result<std::set<Place>> places_of_abandoned() const;
 
  private:
-  HostClaim(std::string token, std::filesystem::path folder, Marks marks, Fd file);
+  HostClaim(std::string badge, std::filesystem::path folder, Marks marks, Fd file);
   Result<bool> shared_beyond(const std::set<Place>& known, const Fd& file) const;
 
-  std::string token_;
+  std::string badge_;
   std::filesystem::path folder_;
   Marks marks_;
   std::string address_;

@@ -78,10 +78,10 @@ Result<std::vector<std::string>> command_of(pid_t pid) {
   return std::vector<std::string>(absl::StrSplit(command, '\0'));
 }
 
-// The flag that follows the token on the process's command line. Empty if it is not this host's.
-Result<std::string> role_of(pid_t pid, const std::string& token) {
+// The flag that follows the badge on the process's command line. Empty if it is not this host's.
+Result<std::string> role_of(pid_t pid, const std::string& badge) {
   ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
-  return words.size() > 3 && words[1] == "--agent" && words[2] == token ? words[3] : "";
+  return words.size() > 3 && words[1] == "--agent" && words[2] == badge ? words[3] : "";
 }
 
 // Empty for a program that runs with the rights of another user than the one who started it.
@@ -99,13 +99,13 @@ Result<std::optional<uid_t>> user_of(pid_t pid) {
 }
 
 // A guest's child is a sweeper, but looks like the guest until it has loaded its own program.
-Result<bool> is_child_of_guest(pid_t pid, const std::string& token) {
+Result<bool> is_child_of_guest(pid_t pid, const std::string& badge) {
   constexpr std::string_view kLabel = "\nPPid:";
   ASSIGN_OR_RETURN(const std::string status, read_about(pid, "status"));
   const size_t at = status.find(kLabel);
   pid_t parent = 0;
   if (at != std::string::npos) std::istringstream(status.substr(at + kLabel.size())) >> parent;
-  ASSIGN_OR_RETURN(const std::string role, role_of(parent, token));
+  ASSIGN_OR_RETURN(const std::string role, role_of(parent, badge));
   return role == "--vm";
 }
 
@@ -146,12 +146,12 @@ class Scan {
   };
 
   Status look_at(pid_t pid) {
-    ASSIGN_OR_RETURN(const std::string role, role_of(pid, claim_.token()));
+    ASSIGN_OR_RETURN(const std::string role, role_of(pid, claim_.badge()));
     if (role.empty()) return ok();
     const Status added = add(pid, role);
     if (added.ok()) return ok();
     // One that has just exited is no loss.
-    ASSIGN_OR_RETURN(const std::string still, role_of(pid, claim_.token()));
+    ASSIGN_OR_RETURN(const std::string still, role_of(pid, claim_.badge()));
     if (still.empty()) return ok();
     return error(absl::IsInternal(added) ? Code::kInternal : Code::kFailedPrecondition,
                  "cannot adopt the VM in process {}: {}", pid, message_of(added));
@@ -169,7 +169,7 @@ class Scan {
       if (user == ::geteuid() && ::getsid(pid) == pid) forwarders.push_back(std::move(process));
       return ok();
     }
-    ASSIGN_OR_RETURN(const bool is_sweeper, is_child_of_guest(pid, claim_.token()));
+    ASSIGN_OR_RETURN(const bool is_sweeper, is_child_of_guest(pid, claim_.badge()));
     if (is_sweeper) return ok();
     if (user == ::geteuid()) return add_guest(std::move(process));
     if (!user || (*user != 0 && user != search_.other_user)) return ok();
@@ -245,10 +245,10 @@ class Scan {
   std::set<HostClaim::Place> places_;
 };
 
-void kill_sweepers(const std::string& token) {
+void kill_sweepers(const std::string& badge) {
   for (const pid_t pid : all_processes().value_or(std::vector<pid_t>())) {
     const auto is_one = [&] {
-      return pid != ::getpid() && role_of(pid, token).value_or("") == "--sweep" &&
+      return pid != ::getpid() && role_of(pid, badge).value_or("") == "--sweep" &&
              user_of(pid).value_or(std::nullopt) == ::geteuid();
     };
     if (!is_one()) continue;
@@ -257,9 +257,9 @@ void kill_sweepers(const std::string& token) {
   }
 }
 
-Result<Orphans> look_once(const std::string& token, const Search& search) {
-  Result<HostClaim> taken = HostClaim::take(token, search.state_folder, search.marks);
-  if (!taken.ok()) kill_sweepers(token);
+Result<Orphans> look_once(const std::string& badge, const Search& search) {
+  Result<HostClaim> taken = HostClaim::take(badge, search.state_folder, search.marks);
+  if (!taken.ok()) kill_sweepers(badge);
   if (!taken.ok() && an_agent_may_be_ending())
     return Status(Code::kInternal, taken.status().message());
   ASSIGN_OR_RETURN(HostClaim claim, std::move(taken));
@@ -274,9 +274,9 @@ Result<Orphans> look_once(const std::string& token, const Search& search) {
                  std::move(scan.leavers)};
 }
 
-// The guests of this user, in this network, of any cluster's host of this name, with their tokens.
+// The guests of this user, in this network, of any cluster's host of this name, with their badges.
 Result<std::map<pid_t, std::string>> namesakes_of(const std::string& host) {
-  std::map<pid_t, std::string> tokens;
+  std::map<pid_t, std::string> badges;
   ASSIGN_OR_RETURN(const std::vector<pid_t> processes, all_processes());
   for (const pid_t pid : processes) {
     ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
@@ -284,9 +284,9 @@ Result<std::map<pid_t, std::string>> namesakes_of(const std::string& host) {
         words[2].substr(0, words[2].rfind('-')) != host)
       continue;
     const Result<struct stat> region = status_of(pid, kRegionFd);
-    if (region.ok() && region->st_uid == ::geteuid() && in_our_network(pid)) tokens[pid] = words[2];
+    if (region.ok() && region->st_uid == ::geteuid() && in_our_network(pid)) badges[pid] = words[2];
   }
-  return tokens;
+  return badges;
 }
 
 std::string as_the_kernel_names(const std::filesystem::path& path) {
@@ -308,30 +308,30 @@ bool prints_to(pid_t pid, const std::string& path) {
   return !output.empty() && (output == path || output == path + " (deleted)");
 }
 
-// A copy of a state folder has neither its guests' locks nor their log, but it has their token.
-bool remembers(const std::filesystem::path& folder, const std::string& token) {
+// A copy of a state folder has neither its guests' locks nor their log, but it has their badge.
+bool remembers(const std::filesystem::path& folder, const std::string& badge) {
   std::string remembered;
-  std::ifstream(folder / (token.substr(0, token.rfind('-')) + ".token")) >> remembered;
-  return remembered == token;
+  std::ifstream(folder / (badge.substr(0, badge.rfind('-')) + ".token")) >> remembered;
+  return remembered == badge;
 }
 
-Result<std::string> recover_token_once(const HostTraits& host, const Search& search) {
+Result<std::string> recover_badge_once(const HostTraits& host, const Search& search) {
   ASSIGN_OR_RETURN(const std::set<HostClaim::Tag> tags, HostClaim::tags_under(search.marks));
   ASSIGN_OR_RETURN(const auto namesakes, namesakes_of(host.name));
   const std::string log = as_the_kernel_names(host.log);
-  for (const auto& [pid, token] : namesakes) {
-    if (prints_to(pid, log)) return token;
+  for (const auto& [pid, badge] : namesakes) {
+    if (prints_to(pid, log)) return badge;
   }
-  for (const auto& [pid, token] : namesakes) {
-    if (tags == std::set{HostClaim::tag_of(token)}) return token;
+  for (const auto& [pid, badge] : namesakes) {
+    if (tags == std::set{HostClaim::tag_of(badge)}) return badge;
   }
   if (!tags.empty()) {
-    return error(Code::kInternal, "a process holds this host's memory, and its token is lost: {}",
+    return error(Code::kInternal, "a process holds this host's memory, and its badge is lost: {}",
                  tags.size() > 1 ? "the host's VMs have several, so no agent can serve them all"
                                  : "it is still starting or ending, or is of another user or "
                                    "another namespace of processes");
   }
-  return host.derived_token;
+  return host.derived_badge;
 }
 
 }  // namespace
@@ -371,11 +371,11 @@ struct Stranger {
 // place whose process is found is taken out.
 Result<std::optional<Stranger>> find_stranger(
     const HostClaim& claim, std::set<HostClaim::Place>& places,
-    const std::function<bool(pid_t, const std::string& token)>& belongs) {
+    const std::function<bool(pid_t, const std::string& badge)>& belongs) {
   ASSIGN_OR_RETURN(const std::vector<pid_t> processes, all_processes());
   for (const pid_t pid : processes) {
     ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
-    if (words.size() < 5 || words[1] != "--agent" || words[2] == claim.token() ||
+    if (words.size() < 5 || words[1] != "--agent" || words[2] == claim.badge() ||
         words[3] != "--vm")
       continue;
     const Result<struct stat> region = status_of(pid, kRegionFd);
@@ -411,8 +411,8 @@ Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& l
   std::set<HostClaim::Place> places = claim.places_of_strangers();
   const std::string output = as_the_kernel_names(log);
   const std::string folder = log.parent_path();
-  const auto uses_folder = [&](pid_t pid, const std::string& token) {
-    return (prints_to(pid, output) || remembers(folder, token)) && in_our_network(pid);
+  const auto uses_folder = [&](pid_t pid, const std::string& badge) {
+    return (prints_to(pid, output) || remembers(folder, badge)) && in_our_network(pid);
   };
   ASSIGN_OR_RETURN(const std::optional<Stranger> found, find_stranger(claim, places, uses_folder));
   if (found) {
@@ -428,10 +428,10 @@ Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& l
                folder);
 }
 
-Result<Orphans> find_orphans(const std::string& token, const Search& search) {
+Result<Orphans> find_orphans(const std::string& badge, const Search& search) {
   std::optional<Orphans> orphans;
   RETURN_IF_ERROR(persist(search, [&]() -> Status {
-    ASSIGN_OR_RETURN(Orphans found, look_once(token, search));
+    ASSIGN_OR_RETURN(Orphans found, look_once(badge, search));
     orphans.emplace(std::move(found));
     return ok();
   }));
@@ -439,11 +439,11 @@ Result<Orphans> find_orphans(const std::string& token, const Search& search) {
   return *std::move(orphans);
 }
 
-Result<std::string> recover_token(const HostTraits& host, const Search& search) {
-  Result<std::string> token;
+Result<std::string> recover_badge(const HostTraits& host, const Search& search) {
+  Result<std::string> badge;
   RETURN_IF_ERROR(
-      persist(search, [&] { return (token = recover_token_once(host, search)).status(); }));
-  return token;
+      persist(search, [&] { return (badge = recover_badge_once(host, search)).status(); }));
+  return badge;
 }
 
 void Orphans::end_forwarders() {

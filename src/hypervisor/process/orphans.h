@@ -3,7 +3,7 @@
 // Finding what an earlier agent of this host left running.
 //
 // It needs no help from the guests, which may be frozen. Their command lines carry the host's
-// token, and their shared memory is opened again through /proc.
+// badge, and their shared memory is opened again through /proc.
 //
 // A look through /proc can find a process, but never shows that there is no other. That is for the
 // host's claim to say (claim.h). An agent frees a frame, makes an arena or calls a VM lost only
@@ -43,7 +43,7 @@ struct Orphans {
 
 // Takes the host's claim, and finds all of its guests, or else fails. It waits a while for an agent
 // that is ending, and for processes that are starting or ending.
-Result<Orphans> find_orphans(const std::string& token, const Search& search);
+Result<Orphans> find_orphans(const std::string& badge, const Search& search);
 
 // FAILED_PRECONDITION while a VM of another host has a share in the state folder, or prints to that
 // `log`, or did until the folder was wiped. It looks once.
@@ -58,16 +58,16 @@ bool an_agent_may_be_ending();
 // Repeats `attempt` while what stands in its way may pass.
 Status persist(const Search& search, const std::function<Status()>& attempt);
 
-// What an agent knows of its host without a token.
+// What an agent knows of its host without a badge.
 struct HostTraits {
   std::string name;
   std::filesystem::path log;  // Where its guests print.
-  std::string derived_token;  // The one that it has unless its guests have another.
+  std::string derived_badge;  // The one that it has unless its guests have another.
 };
 
-// The token of the host's guests: those that print to its log, or did until that was deleted, or
+// The badge of the host's guests: those that print to its log, or did until that was deleted, or
 // else those that bear its marks. It fails if they cannot be found.
-Result<std::string> recover_token(const HostTraits& host, const Search& search);
+Result<std::string> recover_badge(const HostTraits& host, const Search& search);
 
 // A process cannot change to a group of another session. So guests that are adopted stay in their
 // first agent's group, and a forwarder process passes on the signals that ours is sent.

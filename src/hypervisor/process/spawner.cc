@@ -30,7 +30,7 @@ void ProcessHandle::reap() const {
 
 Result<ProcessHandle> Spawner::spawn(const std::vector<std::string>& flags,
                                      std::vector<int> descriptors) const {
-  std::vector<std::string> command = {program, "--agent", claim.token()};
+  std::vector<std::string> command = {program, "--agent", claim.badge()};
   command.insert(command.end(), flags.begin(), flags.end());
   descriptors.insert(descriptors.begin(),
                      {SpawnOptions::kDevNull, SpawnOptions::kDevNull, log.get()});

@@ -24,8 +24,8 @@ Status wipe_store_file() {
 }
 
 // Returns whether more copies are about to end.
-Result<bool> sweep_once(const std::string& token) {
-  ASSIGN_OR_RETURN(Orphans orphans, find_orphans(token, {.pause = [](Duration) { return false; }}));
+Result<bool> sweep_once(const std::string& badge) {
+  ASSIGN_OR_RETURN(Orphans orphans, find_orphans(badge, {.pause = [](Duration) { return false; }}));
   if (!orphans.arena) {
     RETURN_IF_ERROR(wipe_store_file());
     return false;
@@ -48,11 +48,11 @@ Result<bool> sweep_once(const std::string& token) {
 
 }  // namespace
 
-Status sweep_host(const std::string& token) {
+Status sweep_host(const std::string& badge) {
   for (const Instant deadline = Clock::now() + kPatience;;) {
     std::this_thread::sleep_for(250ms);
     const bool last = Clock::now() > deadline;
-    const Result<bool> more = sweep_once(token);
+    const Result<bool> more = sweep_once(badge);
     if (last || absl::IsAlreadyExists(more.status()) || !more.value_or(true)) return more.status();
   }
 }

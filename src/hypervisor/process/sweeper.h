@@ -14,6 +14,6 @@
 namespace caravan {
 
 // ALREADY_EXISTS if the host has an agent. Descriptor 4 leads to its store file, or to /dev/null.
-Status sweep_host(const std::string& token);
+Status sweep_host(const std::string& badge);
 
 }  // namespace caravan

@@ -28,7 +28,7 @@
 // other host's word (word.h) that it has that guest alive. A list is not a word, and nor is
 // silence.
 
-#include "migration/protocol/turn.h"
+#include "migration/protocol/reaction.h"
 
 namespace caravan::protocol {
 
@@ -67,7 +67,7 @@ struct Over { Ended end; };
 
 using State = std::variant<Open, Recording, Abandoning, InDoubt, Deciding, Unconfirmed, Settling, Over>;
 Deciding decide(const Progress& progress, const Round& round, Look look);
-std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<State> react(const State& state, const Event& event, Reaction& reaction);
 std::optional<Request> request(const State& state, const Facts& facts, Look look);
 inline bool at_end(const State& state) { return is<Over>(state); }
 
@@ -90,7 +90,7 @@ struct Withdrawing { Progress progress; Round round; };
 struct Over { Ended end; };
 
 using State = std::variant<Open, Proposing, Listing, Checking, Withdrawing, Over>;
-std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<State> react(const State& state, const Event& event, Reaction& reaction);
 std::optional<Request> request(const State& state, const Facts& facts, Look look);
 inline bool at_end(const State& state) { return is<Over>(state); }
 

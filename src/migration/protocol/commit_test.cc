@@ -69,7 +69,7 @@ TEST(SourceCommit, Deciding) {
       {Recording{{}, kBoth}, GiveUp{}, kAborted},
       {Abandoning{{}, kFirst}, GiveUp{}, kAborted},
       {Open{}, GiveUp{}, "Over(Ended(refused)), !Ended(refused)",
-       {.trouble = GiveUp{"", Verdict::kRefused}}},
+       {.trouble = GiveUp{"", Conclusion::kRefused}}},
       {in_doubt, GiveUp{}, describe(aborting)},
       {in_doubt, GiveUp{}, describe(conceding), {}, {kA}},
       {in_doubt, GiveUp{}, "Deciding" + kKeepsBoth + " -)", {}, {kA, kB}},

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "migration/protocol/reaction.h"
 #include "migration/protocol/timing.h"
-#include "migration/protocol/turn.h"
 
 namespace caravan::protocol {
 
@@ -60,7 +60,7 @@ struct Closing { Instant until; };  // The peer's last word says that it is clea
 struct Closed {};
 
 using State = std::variant<Surveying, Offering, Probing, SendingMaps, Copying, Freeing, Closing, Closed>;
-std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<State> react(const State& state, const Event& event, Reaction& reaction);
 std::optional<Request> request(const State& state);
 inline bool at_end(const State& state) { return is<Closed>(state); }
 // For how much of its patience it has made no progress.
@@ -78,7 +78,7 @@ struct Receiving { Instant renew_at; };
 struct Closed {};
 
 using State = std::variant<Waiting, Admitting, Building, Receiving, Closed>;
-std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<State> react(const State& state, const Event& event, Reaction& reaction);
 inline std::optional<Request> request(const State&) { return std::nullopt; }
 inline bool at_end(const State& state) { return is<Closed>(state); }
 

@@ -46,7 +46,7 @@ struct Round {
 };
 
 // It is unconfirmed if an operator has ended the wait for the destination's word.
-enum class Verdict { kAborted, kRefused, kFits, kCommitted, kUnconfirmed };
+enum class Conclusion { kAborted, kRefused, kFits, kCommitted, kUnconfirmed };
 
 // clang-format off
 
@@ -77,7 +77,7 @@ using PeerMessage = std::variant<
 // Requests to the registry. A request stands until it is answered.
 struct Probe {};                                   // Answered by Reachable.
 // By GiveUp if it is known to be gone. The fields are those of the LinkLost.
-struct CheckPeer { bool reset; Verdict verdict = Verdict::kAborted; };
+struct CheckPeer { bool reset; Conclusion verdict = Conclusion::kAborted; };
 struct Record { Round round; };                    // By Recorded.
 struct Abandon { Round round; };                   // Records it as aborted. By Decided.
 // By Decided. With `retry`, a retraction of this attempt's leave serves in place of an `abort`.
@@ -108,10 +108,10 @@ struct Forgotten {};                       // In place of any answer: etcd has l
 
 // What happens on this host.
 struct Tick { Duration lease{}; };         // On the destination, with the lease that the path needs.
-struct GiveUp { std::string reason; Verdict verdict = Verdict::kAborted; };
+struct GiveUp { std::string reason; Conclusion verdict = Conclusion::kAborted; };
 struct Cancelled {};                       // An operator will wait no longer for the peer.
 // It was reset, or else it fell silent. The verdict is for when no other link comes.
-struct LinkLost { std::string reason; bool reset = false; Verdict verdict = Verdict::kAborted; Instant heard_at{}; };
+struct LinkLost { std::string reason; bool reset = false; Conclusion verdict = Conclusion::kAborted; Instant heard_at{}; };
 struct DialFailed { std::string reason; };  // For another cause than silence.
 struct Reconnected {};                     // To the same peer, with what it had.
 struct Proven {};                          // This link has carried pages, or lasted, or need not.
@@ -160,7 +160,7 @@ struct Moved { GuestIndex guest; };        // It is the destination's for good.
 struct Deleted { GuestIndex guest; };      // An operator deleted it on the way.
 struct Unvouched { GuestIndex guest; };    // It is the peer's, which has not said that it has it.
 struct Settled { Round round; Guests taken; Guests refused; };  // This host's part of the list.
-struct Ended { Verdict verdict; std::string reason; };  // No more guests will move.
+struct Ended { Conclusion verdict; std::string reason; };  // No more guests will move.
 
 using Event = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort,

@@ -8,28 +8,28 @@ namespace {
 
 using Next = std::optional<State>;
 
-Next on(const auto&, const auto&, Turn&) { return kStay; }
+Next on(const auto&, const auto&, Reaction&) { return kStay; }
 
-std::optional<Instant> if_ahead(std::optional<Instant> deadline, const Turn& turn) {
-  return deadline > turn.now ? deadline : std::nullopt;
+std::optional<Instant> if_ahead(std::optional<Instant> deadline, const Reaction& reaction) {
+  return deadline > reaction.now ? deadline : std::nullopt;
 }
 
 // Even if the migration will not wait, a round that is in doubt has use for a new link.
-Next on(Up state, const LinkLost& lost, Turn& turn) {
-  if (turn.terms.resume_within == 0s) turn.raise(GiveUp{lost.reason, lost.verdict});
-  return Suspended{state.give_up_at.value_or(turn.now + turn.terms.resume_within), lost,
+Next on(Up state, const LinkLost& lost, Reaction& reaction) {
+  if (reaction.terms.resume_within == 0s) reaction.raise(GiveUp{lost.reason, lost.verdict});
+  return Suspended{state.give_up_at.value_or(reaction.now + reaction.terms.resume_within), lost,
                    state.give_up_at.has_value(),
-                   lost.reset ? std::optional(turn.now + kSilenceLimit) : std::nullopt,
-                   if_ahead(lost.heard_at + kSilenceLimit, turn)};
+                   lost.reset ? std::optional(reaction.now + kSilenceLimit) : std::nullopt,
+                   if_ahead(lost.heard_at + kSilenceLimit, reaction)};
 }
 
 // A new connection has come up, and has not carried so much as its greeting.
-Next on(Suspended state, const LinkLost&, Turn&) {
+Next on(Suspended state, const LinkLost&, Reaction&) {
   state.unproven = true;
   return state;
 }
 
-Next on(Suspended state, const DialFailed& failed, Turn&) {
+Next on(Suspended state, const DialFailed& failed, Reaction&) {
   state.dial_failure = failed.reason;
   return state;
 }
@@ -42,48 +42,49 @@ std::string hint(const Suspended& state) {
   return state.dial_failure.empty() ? "" : "; the last attempt failed: " + state.dial_failure;
 }
 
-Next on(Suspended state, Tick, Turn& turn) {
-  if (turn.now >= state.give_up_at && !turn.facts.trouble) {
-    turn.raise(GiveUp{fmt::format("{}, and it did not come back within {}{}", state.cause.reason,
-                                  format_duration(turn.terms.resume_within), hint(state)),
-                      state.cause.verdict});
+Next on(Suspended state, Tick, Reaction& reaction) {
+  if (reaction.now >= state.give_up_at && !reaction.facts.trouble) {
+    reaction.raise(
+        GiveUp{fmt::format("{}, and it did not come back within {}{}", state.cause.reason,
+                           format_duration(reaction.terms.resume_within), hint(state)),
+               state.cause.verdict});
   }
-  state.reset_excused_until = if_ahead(state.reset_excused_until, turn);
-  state.in_touch_until = if_ahead(state.in_touch_until, turn);
+  state.reset_excused_until = if_ahead(state.reset_excused_until, reaction);
+  state.in_touch_until = if_ahead(state.in_touch_until, reaction);
   return state;
 }
 
-Next on(const Suspended& state, Reconnected, Turn& turn) {
-  on(state, Tick{}, turn);
+Next on(const Suspended& state, Reconnected, Reaction& reaction) {
+  on(state, Tick{}, reaction);
   return Up{state.give_up_at};
 }
 
-Next on(Up, Proven, Turn&) { return Up{}; }
+Next on(Up, Proven, Reaction&) { return Up{}; }
 
-Next on(const auto&, const Failing& failing, Turn& turn) {
-  turn.raise(GiveUp{failing.reason});
+Next on(const auto&, const Failing& failing, Reaction& reaction) {
+  reaction.raise(GiveUp{failing.reason});
   return kStay;
 }
 
 // In place of Resumed: the migration is over there, or unknown.
-Next on(const Suspended&, const Failing& failing, Turn& turn) {
-  turn.order(HangUp{});
-  turn.raise(GiveUp{failing.reason});
+Next on(const Suspended&, const Failing& failing, Reaction& reaction) {
+  reaction.order(HangUp{});
+  reaction.raise(GiveUp{failing.reason});
   return Over{};
 }
 
-Next on(Up, const Abort& last_word, Turn& turn) {
-  turn.raise(GiveUp{last_word.reason});
+Next on(Up, const Abort& last_word, Reaction& reaction) {
+  reaction.raise(GiveUp{last_word.reason});
   return Over{.lingers = true};
 }
 
-Next on(const Suspended&, const Abort& last_word, Turn& turn) {
-  return on(Suspended{}, Failing{last_word.reason}, turn);
+Next on(const Suspended&, const Abort& last_word, Reaction& reaction) {
+  return on(Suspended{}, Failing{last_word.reason}, reaction);
 }
 
-Next on(Over, const LinkLost&, Turn&) { return Over{}; }
+Next on(Over, const LinkLost&, Reaction&) { return Over{}; }
 
-Next on(const Suspended&, const Ended&, Turn&) { return Over{}; }
+Next on(const Suspended&, const Ended&, Reaction&) { return Over{}; }
 
 }  // namespace
 
@@ -96,8 +97,8 @@ std::optional<Event> admit(const State& state, const Event& event) {
   return event;
 }
 
-Next react(const State& state, const Event& event, Turn& turn) {
-  return std::visit([&](const auto& s, const auto& e) { return on(s, e, turn); }, state, event);
+Next react(const State& state, const Event& event, Reaction& reaction) {
+  return std::visit([&](const auto& s, const auto& e) { return on(s, e, reaction); }, state, event);
 }
 
 std::optional<Request> request(const State& state) {

@@ -1,9 +1,9 @@
 #pragma once
 
-// The rules of the link, which are the same at both ends. Its states are in turn.h, because the
+// The rules of the link, which are the same at both ends. Its states are in reaction.h, because the
 // other machines read them.
 
-#include "migration/protocol/turn.h"
+#include "migration/protocol/reaction.h"
 
 namespace caravan::protocol::link {
 
@@ -13,7 +13,7 @@ namespace caravan::protocol::link {
 // says, an Abort shows only that no more is to come, and the rest counts for nothing. A word is
 // true whoever gives it.
 std::optional<Event> admit(const State& state, const Event& event);
-std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<State> react(const State& state, const Event& event, Reaction& reaction);
 std::optional<Request> request(const State& state);
 
 }  // namespace caravan::protocol::link

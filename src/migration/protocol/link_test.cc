@@ -29,7 +29,7 @@ TEST(LinkState, Rules) {
 
       {Suspended{at(11s)}, Tick{}, ""},
       {Suspended{at(10s)}, Tick{}, "!GiveUp(aborted)"},
-      {Suspended{at(10s), {.verdict = Verdict::kRefused}}, Tick{}, "!GiveUp(refused)"},
+      {Suspended{at(10s), {.verdict = Conclusion::kRefused}}, Tick{}, "!GiveUp(refused)"},
       {Suspended{at(10s)}, Tick{}, "", kTroubled},
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms)", kTroubled},
 
@@ -60,10 +60,10 @@ TEST(LinkState, OnlyThePeerThatHasBeenThereAllAlongIsHeard) {
 TEST(LinkState, SaysWhyItDidNotComeBack) {
   const Terms terms;
   const auto look = all_but({});
-  Turn turn{terms, kSuspended, at(10s), look};
-  const State state = react(Suspended{at(10s)}, DialFailed{"its certificate has expired"}, turn).value();
-  react(state, Tick{}, turn);
-  EXPECT_TRUE(std::get<GiveUp>(turn.raised.at(0)).reason.ends_with("its certificate has expired"));
+  Reaction reaction{terms, kSuspended, at(10s), look};
+  const State state = react(Suspended{at(10s)}, DialFailed{"its certificate has expired"}, reaction).value();
+  react(state, Tick{}, reaction);
+  EXPECT_TRUE(std::get<GiveUp>(reaction.raised.at(0)).reason.ends_with("its certificate has expired"));
 }
 
 TEST(LinkState, AsksAfterThePeerOnlyWhileItIsSuspended) {

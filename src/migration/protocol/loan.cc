@@ -8,9 +8,9 @@
 namespace caravan::protocol {
 namespace {
 
-void give_up_on_frozen(GuestIndex guest, const std::string& host, Turn& turn) {
-  turn.give_up("VM {} has not stopped on {} after {}; see whether its process is frozen",
-               turn.terms.name(guest), host, format_duration(kStuckLimit));
+void give_up_on_frozen(GuestIndex guest, const std::string& host, Reaction& reaction) {
+  reaction.give_up("VM {} has not stopped on {} after {}; see whether its process is frozen",
+                   reaction.terms.name(guest), host, format_duration(kStuckLimit));
 }
 
 }  // namespace
@@ -20,55 +20,58 @@ namespace {
 
 using Next = std::optional<State>;
 
-Next on(const auto&, const auto&, GuestIndex, Turn&) { return kStay; }
+Next on(const auto&, const auto&, GuestIndex, Reaction&) { return kStay; }
 
 // Returns the end of its rest.
-Instant resume(GuestIndex guest, Turn& turn) {
-  turn.order(Resume{guest});
-  return turn.now + kRest;
+Instant resume(GuestIndex guest, Reaction& reaction) {
+  reaction.order(Resume{guest});
+  return reaction.now + kRest;
 }
 
 // The way out.
 
 // Trouble cannot end a migration while an earlier round is in doubt, but nobody sets out after it.
-Next on(Home state, Due due, GuestIndex guest, Turn& turn) {
-  if (turn.now < state.rests_until || turn.facts.trouble) return kStay;
-  if (contains(turn.facts.signs.silent, guest)) return kStay;
-  turn.order(Pause{guest});
-  return Pausing{state.loans + 1, due.on_loan, turn.now + kStuckLimit};
+Next on(Home state, Due due, GuestIndex guest, Reaction& reaction) {
+  if (reaction.now < state.rests_until || reaction.facts.trouble) return kStay;
+  if (contains(reaction.facts.signs.silent, guest)) return kStay;
+  reaction.order(Pause{guest});
+  return Pausing{state.loans + 1, due.on_loan, reaction.now + kStuckLimit};
 }
 
-Next on(Pausing state, Tick, GuestIndex guest, Turn& turn) {
-  if (turn.now > state.stuck_at) give_up_on_frozen(guest, turn.terms.source, turn);
+Next on(Pausing state, Tick, GuestIndex guest, Reaction& reaction) {
+  if (reaction.now > state.stuck_at) give_up_on_frozen(guest, reaction.terms.source, reaction);
   return kStay;
 }
 
-Next on(Pausing state, Paused, GuestIndex guest, Turn& turn) {
-  turn.order(HandOver{guest, state.loan, state.on_loan});
+Next on(Pausing state, Paused, GuestIndex guest, Reaction& reaction) {
+  reaction.order(HandOver{guest, state.loan, state.on_loan});
   Lent lent{state.loan};
-  if (!state.on_loan) lent.standing_until = turn.now + longest_stop(turn.facts.max_stall);
+  if (!state.on_loan) lent.standing_until = reaction.now + longest_stop(reaction.facts.max_stall);
   return lent;
 }
 
 // It begins and ends by itself, since the destination needs no more of this agent to commit.
-void redirect(const Lent& state, GuestIndex guest, Turn& turn) {
+void redirect(const Lent& state, GuestIndex guest, Reaction& reaction) {
   if (!state.redirecting) return;
-  turn.order(Redirect{guest, turn.facts.lease_end + kDoubtWait, turn.now + kLongestRedirect});
+  reaction.order(
+      Redirect{guest, reaction.facts.lease_end + kDoubtWait, reaction.now + kLongestRedirect});
 }
 
-Next on(const Lent& state, Renew, GuestIndex guest, Turn& turn) {
-  redirect(state, guest, turn);
+Next on(const Lent& state, Renew, GuestIndex guest, Reaction& reaction) {
+  redirect(state, guest, reaction);
   return kStay;
 }
 
 Next on(Pausing state, const In<Wanted, LinkLost, GiveUp, Ended> auto&, GuestIndex guest,
-        Turn& turn) {
-  return Home{state.loan - 1, resume(guest, turn)};
+        Reaction& reaction) {
+  return Home{state.loan - 1, resume(guest, reaction)};
 }
 
 // One that was handed over is whole without its process here, and is better off where it is.
-Next on(const In<Home, Pausing, Reconciling> auto&, const Died&, GuestIndex guest, Turn& turn) {
-  turn.give_up("the process of VM {} died on {}", turn.terms.name(guest), turn.terms.source);
+Next on(const In<Home, Pausing, Reconciling> auto&, const Died&, GuestIndex guest,
+        Reaction& reaction) {
+  reaction.give_up("the process of VM {} died on {}", reaction.terms.name(guest),
+                   reaction.terms.source);
   return kStay;
 }
 
@@ -76,161 +79,166 @@ Next on(const In<Home, Pausing, Reconciling> auto&, const Died&, GuestIndex gues
 // destination, so those that were lost with a link leave no gap.
 
 template <In<Lent, Recalling> S>
-Next on(const S& state, const Checkpoint& checkpoint, GuestIndex guest, Turn& turn) {
+Next on(const S& state, const Checkpoint& checkpoint, GuestIndex guest, Reaction& reaction) {
   if (checkpointing(state) != checkpoint.loan || checkpoint.number <= state.checkpoint)
     return kStay;
-  turn.order(ApplyCheckpoint{guest});
+  reaction.order(ApplyCheckpoint{guest});
   S next = state;
   next.checkpoint = checkpoint.number;
   return next;
 }
 
-Next on(Lent state, Enrolled, GuestIndex guest, Turn& turn) {
+Next on(Lent state, Enrolled, GuestIndex guest, Reaction& reaction) {
   state.has_leave = state.redirecting = true;
-  redirect(state, guest, turn);
-  if (state.standing_until) state.standing_until = turn.now + kRegistryWait;
+  redirect(state, guest, reaction);
+  if (state.standing_until) state.standing_until = reaction.now + kRegistryWait;
   return state;
 }
 
-Next on(const In<Lent, Ahead> auto&, Moved, GuestIndex guest, Turn& turn) {
-  turn.order(Retire{guest});
+Next on(const In<Lent, Ahead> auto&, Moved, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Retire{guest});
   return Gone{.moved = true};
 }
 
-Next on(const In<Lent, Ahead> auto&, Unvouched, GuestIndex guest, Turn& turn) {
-  turn.order(Quarantine{guest});
+Next on(const In<Lent, Ahead> auto&, Unvouched, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Quarantine{guest});
   return Gone{.moved = true};
 }
 
-Next on(const In<Lent, Ahead> auto&, Deleted, GuestIndex guest, Turn& turn) {
-  turn.order(Destroy{guest});
+Next on(const In<Lent, Ahead> auto&, Deleted, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Destroy{guest});
   return Gone{.moved = false};
 }
 
 // The way home. A guest with leave takes it only when that leave is void.
 
 // Grants that are sent after the Recall come after it, and so are not for this loan.
-State recall(const Lent& state, bool gently, GuestIndex guest, Turn& turn) {
-  turn.send(Recall{guest, state.loan, gently});
-  turn.raise(LoanEnded{guest});
+State recall(const Lent& state, bool gently, GuestIndex guest, Reaction& reaction) {
+  reaction.send(Recall{guest, state.loan, gently});
+  reaction.raise(LoanEnded{guest});
   const bool never_ran = state.standing_until && !state.has_leave;
-  if (never_ran && turn.now >= *state.standing_until) {
+  if (never_ran && reaction.now >= *state.standing_until) {
     // The next stop may well be as long, so it makes up for some of this one first.
-    return Reconciling{state.loan, resume(guest, turn) + 2 * longest_stop(kLongestStop)};
+    return Reconciling{state.loan, resume(guest, reaction) + 2 * longest_stop(kLongestStop)};
   }
-  if (never_ran || turn.now >= turn.facts.lease_end)
-    return Reconciling{state.loan, resume(guest, turn)};
-  turn.order(HoldClients{guest});
-  return Recalling{state.loan, turn.facts.lease_end,
+  if (never_ran || reaction.now >= reaction.facts.lease_end)
+    return Reconciling{state.loan, resume(guest, reaction)};
+  reaction.order(HoldClients{guest});
+  return Recalling{state.loan, reaction.facts.lease_end,
                    gently ? std::optional(state.checkpoint) : std::nullopt};
 }
 
-Next on(const Lent& state, const In<Wanted, RegistryAway> auto&, GuestIndex guest, Turn& turn) {
+Next on(const Lent& state, const In<Wanted, RegistryAway> auto&, GuestIndex guest,
+        Reaction& reaction) {
   if (state.has_leave) return kStay;
-  return recall(state, /*gently=*/!state.standing_until, guest, turn);
+  return recall(state, /*gently=*/!state.standing_until, guest, reaction);
 }
 
 // The destination cannot return a guest that was stopped in the middle of a step.
-Next on(const In<Pausing, Lent> auto& state, const Silent& silent, GuestIndex guest, Turn& turn) {
+Next on(const In<Pausing, Lent> auto& state, const Silent& silent, GuestIndex guest,
+        Reaction& reaction) {
   if (!contains(silent.guests, guest)) return kStay;
-  return on(state, Wanted{guest}, guest, turn);
+  return on(state, Wanted{guest}, guest, reaction);
 }
 
-Next on(const Lent& state, Stalled, GuestIndex guest, Turn& turn) {
-  if (state.standing_until && !state.has_leave) turn.raise(Stranded{guest});
+Next on(const Lent& state, Stalled, GuestIndex guest, Reaction& reaction) {
+  if (state.standing_until && !state.has_leave) reaction.raise(Stranded{guest});
   return kStay;
 }
 
 Next on(const Lent& state, const In<Overdue, LinkLost, GiveUp> auto&, GuestIndex guest,
-        Turn& turn) {
+        Reaction& reaction) {
   if (state.has_leave) return kStay;
-  return recall(state, /*gently=*/false, guest, turn);
+  return recall(state, /*gently=*/false, guest, reaction);
 }
 
-Next on(const Lent& state, const In<Unenrolled, Ended> auto&, GuestIndex guest, Turn& turn) {
-  return recall(state, /*gently=*/false, guest, turn);
+Next on(const Lent& state, const In<Unenrolled, Ended> auto&, GuestIndex guest,
+        Reaction& reaction) {
+  return recall(state, /*gently=*/false, guest, reaction);
 }
 
-Next on(const Lent& state, Tick, GuestIndex guest, Turn& turn) {
+Next on(const Lent& state, Tick, GuestIndex guest, Reaction& reaction) {
   if (!state.has_leave &&
-      turn.now >= std::min(turn.facts.lease_end, state.standing_until.value_or(kNever)))
-    return recall(state, /*gently=*/false, guest, turn);
+      reaction.now >= std::min(reaction.facts.lease_end, state.standing_until.value_or(kNever)))
+    return recall(state, /*gently=*/false, guest, reaction);
   // Without a lease it is the link that is at fault, and this end is asking etcd itself.
-  if (state.has_leave && state.standing_until && turn.now > *state.standing_until &&
-      turn.now < turn.facts.lease_end && !turn.facts.trouble) {
-    turn.give_up("VM {} has no loan, and stood still for {} while {} did not reach etcd",
-                 turn.terms.name(guest), format_duration(kRegistryWait), turn.terms.destination);
+  if (state.has_leave && state.standing_until && reaction.now > *state.standing_until &&
+      reaction.now < reaction.facts.lease_end && !reaction.facts.trouble) {
+    reaction.give_up("VM {} has no loan, and stood still for {} while {} did not reach etcd",
+                     reaction.terms.name(guest), format_duration(kRegistryWait),
+                     reaction.terms.destination);
   }
   return kStay;
 }
 
-Next on(const Lent& state, const In<Failing, Word, Abort> auto&, GuestIndex guest, Turn& turn) {
-  if (!state.has_leave || !contains(turn.facts.dead_there, guest)) return kStay;
-  turn.order(RunAhead{guest});
+Next on(const Lent& state, const In<Failing, Word, Abort> auto&, GuestIndex guest,
+        Reaction& reaction) {
+  if (!state.has_leave || !contains(reaction.facts.dead_there, guest)) return kStay;
+  reaction.order(RunAhead{guest});
   return Ahead{state.loan};
 }
 
-Next on(Ahead state, const In<Unenrolled, Ended> auto&, GuestIndex guest, Turn& turn) {
-  turn.send(Recall{guest, state.loan});
-  turn.raise(LoanEnded{guest});
-  return Reconciling{state.loan, resume(guest, turn)};
+Next on(Ahead state, const In<Unenrolled, Ended> auto&, GuestIndex guest, Reaction& reaction) {
+  reaction.send(Recall{guest, state.loan});
+  reaction.raise(LoanEnded{guest});
+  return Reconciling{state.loan, resume(guest, reaction)};
 }
 
 // No later checkpoint is applied either, so the copy here stays the last that any client saw.
-Next on(Lent state, Rejected, GuestIndex guest, Turn& turn) {
-  if (!state.has_leave) return recall(state, /*gently=*/false, guest, turn);
-  state.standing_until = turn.now + kRegistryWait;
+Next on(Lent state, Rejected, GuestIndex guest, Reaction& reaction) {
+  if (!state.has_leave) return recall(state, /*gently=*/false, guest, reaction);
+  state.standing_until = reaction.now + kRegistryWait;
   return state;
 }
 
-Next on(Recalling state, const In<Rejected, Ended> auto&, GuestIndex guest, Turn& turn) {
-  if (state.checkpoint) turn.send(Recall{guest, state.loan});
+Next on(Recalling state, const In<Rejected, Ended> auto&, GuestIndex guest, Reaction& reaction) {
+  if (state.checkpoint) reaction.send(Recall{guest, state.loan});
   state.checkpoint.reset();
   return state;
 }
 
-Next on(const Recalling& state, Tick, GuestIndex guest, Turn& turn) {
-  if (turn.now < state.lease_over_at) return kStay;
-  return Reconciling{state.loan, resume(guest, turn)};
+Next on(const Recalling& state, Tick, GuestIndex guest, Reaction& reaction) {
+  if (reaction.now < state.lease_over_at) return kStay;
+  return Reconciling{state.loan, resume(guest, reaction)};
 }
 
 Next on(const In<Recalling, Reconciling> auto& state, const Reconnected&, GuestIndex guest,
-        Turn& turn) {
-  turn.send(Recall{guest, state.loan});
+        Reaction& reaction) {
+  reaction.send(Recall{guest, state.loan});
   return kStay;
 }
 
-Next on(const Reconciling& state, Returned returned, GuestIndex guest, Turn& turn) {
+Next on(const Reconciling& state, Returned returned, GuestIndex guest, Reaction& reaction) {
   if (returned.loan != state.loan) return kStay;
-  turn.order(Resend{guest});
+  reaction.order(Resend{guest});
   return Home{state.loan, state.rests_until};
 }
 
-Next on(const Recalling& state, Returned returned, GuestIndex guest, Turn& turn) {
+Next on(const Recalling& state, Returned returned, GuestIndex guest, Reaction& reaction) {
   if (returned.loan != state.loan) return kStay;
-  return on(Reconciling{state.loan, resume(guest, turn)}, returned, guest, turn);
+  return on(Reconciling{state.loan, resume(guest, reaction)}, returned, guest, reaction);
 }
 
-Next on(Lent state, Returned returned, GuestIndex guest, Turn& turn) {
+Next on(Lent state, Returned returned, GuestIndex guest, Reaction& reaction) {
   if (returned.loan != state.loan) return kStay;
   if (state.has_leave) {
-    turn.order(HoldClients{guest});  // The leave has crossed this, and will be declined.
+    reaction.order(HoldClients{guest});  // The leave has crossed this, and will be declined.
     state.redirecting = false;
     return state;
   }
-  turn.raise(LoanEnded{guest});
-  return on(Recalling{state.loan}, returned, guest, turn);
+  reaction.raise(LoanEnded{guest});
+  return on(Recalling{state.loan}, returned, guest, reaction);
 }
 
-Next on(const In<Home, Reconciling> auto&, const Ended&, GuestIndex guest, Turn& turn) {
-  turn.order(Resume{guest});  // It may have been throttled.
+Next on(const In<Home, Reconciling> auto&, const Ended&, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Resume{guest});  // It may have been throttled.
   return kStay;
 }
 
 }  // namespace
 
-Next react(const State& state, GuestIndex guest, const Event& event, Turn& turn) {
-  return std::visit([&](const auto& s, const auto& e) { return on(s, e, guest, turn); }, state,
+Next react(const State& state, GuestIndex guest, const Event& event, Reaction& reaction) {
+  return std::visit([&](const auto& s, const auto& e) { return on(s, e, guest, reaction); }, state,
                     event);
 }
 
@@ -255,214 +263,218 @@ bool has_leave(const auto&) { return false; }
 uint32_t last_loan(Arriving state) { return state.loans; }
 uint32_t last_loan(const auto& state) { return state.loan; }
 
-Borrowed with_lease(Borrowed state, GuestIndex guest, Turn& turn) {
+Borrowed with_lease(Borrowed state, GuestIndex guest, Reaction& reaction) {
   // A lease that is over when it comes lets nobody run. To a guest without a loan it only shows
   // that the source is there.
   const Instant lease_end = state.on_loan
-                                ? turn.facts.lease_end
-                                : std::max(turn.facts.lease_end, turn.now + kShortestLease);
-  if (lease_end > turn.now) state.revoke_at = std::max(state.revoke_at, lease_end + kLapseGrace);
-  turn.order(SetLease{guest, state.on_loan ? turn.facts.lease_end : Instant{}});
+                                ? reaction.facts.lease_end
+                                : std::max(reaction.facts.lease_end, reaction.now + kShortestLease);
+  if (lease_end > reaction.now)
+    state.revoke_at = std::max(state.revoke_at, lease_end + kLapseGrace);
+  reaction.order(SetLease{guest, state.on_loan ? reaction.facts.lease_end : Instant{}});
   return state;
 }
 
-void put_off_expiry(GuestIndex guest, Turn& turn) {
-  turn.order(SetExpiry{guest, turn.now + turn.terms.resume_within + kOrphanLimit});
+void put_off_expiry(GuestIndex guest, Reaction& reaction) {
+  reaction.order(SetExpiry{guest, reaction.now + reaction.terms.resume_within + kOrphanLimit});
 }
 
-Next on(const auto&, const auto&, GuestIndex, Turn&) { return kStay; }
+Next on(const auto&, const auto&, GuestIndex, Reaction&) { return kStay; }
 
 // The way in.
 
-Next on(Awaited, Admitted, GuestIndex guest, Turn& turn) {
-  put_off_expiry(guest, turn);
+Next on(Awaited, Admitted, GuestIndex guest, Reaction& reaction) {
+  put_off_expiry(guest, reaction);
   return Arriving{};
 }
 
-Next on(Arriving, HandedOver handed, GuestIndex guest, Turn& turn) {
-  turn.order(Borrow{guest, handed.loan, handed.on_loan});
-  turn.send(Running{guest});
-  return with_lease({handed.loan, handed.on_loan, false, turn.now + kLapseGrace}, guest, turn);
+Next on(Arriving, HandedOver handed, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Borrow{guest, handed.loan, handed.on_loan});
+  reaction.send(Running{guest});
+  return with_lease({handed.loan, handed.on_loan, false, reaction.now + kLapseGrace}, guest,
+                    reaction);
 }
 
 Next on(const In<Borrowed, Returning, Revoking, Resident> auto&, const HandedOver&, GuestIndex,
-        Turn& turn) {
-  turn.protocol_error("a VM was handed over twice");
+        Reaction& reaction) {
+  reaction.protocol_error("a VM was handed over twice");
   return kStay;
 }
 
 // While it is here.
 
-Next on(const Borrowed& state, Grant, GuestIndex guest, Turn& turn) {
+Next on(const Borrowed& state, Grant, GuestIndex guest, Reaction& reaction) {
   if (state.recalled) return kStay;
-  return with_lease(state, guest, turn);
+  return with_lease(state, guest, reaction);
 }
 
-Next on(Borrowed state, Checkpoint checkpoint, GuestIndex, Turn&) {
+Next on(Borrowed state, Checkpoint checkpoint, GuestIndex, Reaction&) {
   state.checkpoints.taken = checkpoint.number;
   return state;
 }
 
-bool release(Checkpoints& checkpoints, Applied applied, Turn& turn) {
+bool release(Checkpoints& checkpoints, Applied applied, Reaction& reaction) {
   if (applied.number <= checkpoints.applied || applied.number > checkpoints.taken) {
-    turn.protocol_error("a checkpoint was acknowledged out of turn");
+    reaction.protocol_error("a checkpoint was acknowledged out of turn");
     return false;
   }
-  turn.order(NoteReceipt{applied.guest, applied.number});
+  reaction.order(NoteReceipt{applied.guest, applied.number});
   checkpoints.applied = applied.number;
   return true;
 }
 
-Next on(Borrowed state, Applied applied, GuestIndex, Turn& turn) {
-  release(state.checkpoints, applied, turn);
+Next on(Borrowed state, Applied applied, GuestIndex, Reaction& reaction) {
+  release(state.checkpoints, applied, reaction);
   return state;
 }
 
-Next on(Borrowed state, Enrolled, GuestIndex guest, Turn& turn) {
-  turn.order(SetExpiry{guest, kNever});
+Next on(Borrowed state, Enrolled, GuestIndex guest, Reaction& reaction) {
+  reaction.order(SetExpiry{guest, kNever});
   state.has_leave = true;
   return state;
 }
 
 // Only a guest with leave is still borrowed by then.
-Next on(const Borrowed& state, Reconnected, GuestIndex guest, Turn& turn) {
-  if (state.on_loan) turn.order(RepeatCheckpoints{guest});
+Next on(const Borrowed& state, Reconnected, GuestIndex guest, Reaction& reaction) {
+  if (state.on_loan) reaction.order(RepeatCheckpoints{guest});
   return kStay;
 }
 
-Next on(const Present auto&, const Died&, GuestIndex guest, Turn& turn) {
-  turn.give_up("the process of VM {} died on {}", turn.terms.name(guest), turn.terms.destination);
+Next on(const Present auto&, const Died&, GuestIndex guest, Reaction& reaction) {
+  reaction.give_up("the process of VM {} died on {}", reaction.terms.name(guest),
+                   reaction.terms.destination);
   return kStay;
 }
 
 // The way back. A guest with leave may have no other copy, so it stays until the commit has ended.
 
-Revoking revoke(uint32_t loan, GuestIndex guest, Turn& turn) {
-  turn.order(Pause{guest});
-  turn.raise(LoanEnded{guest});
-  return {loan, turn.now + kStuckLimit};
+Revoking revoke(uint32_t loan, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Pause{guest});
+  reaction.raise(LoanEnded{guest});
+  return {loan, reaction.now + kStuckLimit};
 }
 
-Arriving give_back(uint32_t loan, GuestIndex guest, Turn& turn) {
-  turn.order(RollBack{guest});
-  turn.send(Returned{guest, loan});
+Arriving give_back(uint32_t loan, GuestIndex guest, Reaction& reaction) {
+  reaction.order(RollBack{guest});
+  reaction.send(Returned{guest, loan});
   return {loan};
 }
 
 template <In<Borrowed, Returning> S, In<Overdue, LinkLost> E>
-Next on(const S& state, const E&, GuestIndex guest, Turn& turn) {
-  if (!has_leave(state)) return revoke(state.loan, guest, turn);
+Next on(const S& state, const E&, GuestIndex guest, Reaction& reaction) {
+  if (!has_leave(state)) return revoke(state.loan, guest, reaction);
   // The source goes on granting leases, so it has to be told. It may reach etcd sooner.
-  if (std::same_as<E, Overdue> && !turn.facts.trouble) {
-    turn.give_up("VM {} stood still on {} for a whole lease, while its commit waited",
-                 turn.terms.name(guest), turn.terms.destination);
+  if (std::same_as<E, Overdue> && !reaction.facts.trouble) {
+    reaction.give_up("VM {} stood still on {} for a whole lease, while its commit waited",
+                     reaction.terms.name(guest), reaction.terms.destination);
   }
   return kStay;
 }
 
-Next on(Arriving, Tick, GuestIndex guest, Turn& turn) {
-  put_off_expiry(guest, turn);
+Next on(Arriving, Tick, GuestIndex guest, Reaction& reaction) {
+  put_off_expiry(guest, reaction);
   return kStay;
 }
 
-Next on(const Borrowed& state, Tick, GuestIndex guest, Turn& turn) {
+Next on(const Borrowed& state, Tick, GuestIndex guest, Reaction& reaction) {
   if (state.has_leave) return kStay;
-  put_off_expiry(guest, turn);
-  if (turn.now < state.revoke_at) return kStay;
-  return revoke(state.loan, guest, turn);
+  put_off_expiry(guest, reaction);
+  if (reaction.now < state.revoke_at) return kStay;
+  return revoke(state.loan, guest, reaction);
 }
 
-Next on(const Returning& state, Tick, GuestIndex guest, Turn& turn) {
-  if (turn.now < state.revoke_at) return kStay;
-  return revoke(state.loan, guest, turn);
+Next on(const Returning& state, Tick, GuestIndex guest, Reaction& reaction) {
+  if (reaction.now < state.revoke_at) return kStay;
+  return revoke(state.loan, guest, reaction);
 }
 
-Next on(Revoking state, Tick, GuestIndex guest, Turn& turn) {
-  if (turn.now > state.stuck_at) give_up_on_frozen(guest, turn.terms.destination, turn);
+Next on(Revoking state, Tick, GuestIndex guest, Reaction& reaction) {
+  if (reaction.now > state.stuck_at) give_up_on_frozen(guest, reaction.terms.destination, reaction);
   return kStay;
 }
 
-Next on(const Borrowed& state, Unenrolled, GuestIndex guest, Turn& turn) {
-  put_off_expiry(guest, turn);
-  return revoke(state.loan, guest, turn);
+Next on(const Borrowed& state, Unenrolled, GuestIndex guest, Reaction& reaction) {
+  put_off_expiry(guest, reaction);
+  return revoke(state.loan, guest, reaction);
 }
 
-Next on(Borrowed state, Recall recall, GuestIndex guest, Turn& turn) {
+Next on(Borrowed state, Recall recall, GuestIndex guest, Reaction& reaction) {
   if (state.has_leave) {
     state.recalled = true;
     return state;
   }
-  if (!recall.gently || !state.on_loan) return revoke(state.loan, guest, turn);
-  turn.order(TakeLastCheckpoint{guest});
-  turn.raise(LoanEnded{guest});
+  if (!recall.gently || !state.on_loan) return revoke(state.loan, guest, reaction);
+  reaction.order(TakeLastCheckpoint{guest});
+  reaction.raise(LoanEnded{guest});
   return Returning{state.loan, state.revoke_at, state.checkpoints, false};
 }
 
-Next on(const Returning& state, Recall, GuestIndex guest, Turn& turn) {
-  return revoke(state.loan, guest, turn);
+Next on(const Returning& state, Recall, GuestIndex guest, Reaction& reaction) {
+  return revoke(state.loan, guest, reaction);
 }
 
-Next on(Returning state, Checkpoint checkpoint, GuestIndex, Turn&) {
+Next on(Returning state, Checkpoint checkpoint, GuestIndex, Reaction&) {
   state.checkpoints.taken = checkpoint.number;
   state.last_taken = checkpoint.last;
   return state;
 }
 
-Next on(Returning state, Applied applied, GuestIndex guest, Turn& turn) {
-  if (release(state.checkpoints, applied, turn) && state.last_taken &&
+Next on(Returning state, Applied applied, GuestIndex guest, Reaction& reaction) {
+  if (release(state.checkpoints, applied, reaction) && state.last_taken &&
       applied.number == state.checkpoints.taken)
-    return give_back(state.loan, guest, turn);
+    return give_back(state.loan, guest, reaction);
   return state;
 }
 
-Next on(Revoking state, Paused, GuestIndex guest, Turn& turn) {
-  return give_back(state.loan, guest, turn);
+Next on(Revoking state, Paused, GuestIndex guest, Reaction& reaction) {
+  return give_back(state.loan, guest, reaction);
 }
 
 // Its handover, or the first Returned, was lost with a link.
-Next on(const In<Arriving, Dropped> auto&, const Recall& recall, GuestIndex guest, Turn& turn) {
-  turn.send(Returned{guest, recall.loan});
+Next on(const In<Arriving, Dropped> auto&, const Recall& recall, GuestIndex guest,
+        Reaction& reaction) {
+  reaction.send(Returned{guest, recall.loan});
   return kStay;
 }
 
 // The ways out.
 
-Next on(const Borrowed&, Moved, GuestIndex guest, Turn& turn) {
-  turn.order(Resume{guest});
+Next on(const Borrowed&, Moved, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Resume{guest});
   return Resident{};
 }
 
-Next on(const Borrowed&, Deleted, GuestIndex guest, Turn& turn) {
-  turn.order(Destroy{guest});
+Next on(const Borrowed&, Deleted, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Destroy{guest});
   return Dropped{};
 }
 
-Next on(const Borrowed& state, Unvouched, GuestIndex guest, Turn& turn) {
-  turn.order(Quarantine{guest});
+Next on(const Borrowed& state, Unvouched, GuestIndex guest, Reaction& reaction) {
+  reaction.order(Quarantine{guest});
   return Stopping{state.loan};
 }
 
 template <Present S, In<GiveUp, Ended> E>
-Next on(const S& state, const E&, GuestIndex guest, Turn& turn) {
+Next on(const S& state, const E&, GuestIndex guest, Reaction& reaction) {
   if (std::same_as<E, GiveUp> && has_leave(state)) return kStay;
-  turn.order(Destroy{guest});
-  turn.raise(LoanEnded{guest});
+  reaction.order(Destroy{guest});
+  reaction.raise(LoanEnded{guest});
   return Stopping{last_loan(state)};
 }
 
-Next on(Awaited, const Ended&, GuestIndex, Turn&) { return Dropped{}; }
+Next on(Awaited, const Ended&, GuestIndex, Reaction&) { return Dropped{}; }
 
-Next on(Stopping, Recall recall, GuestIndex, Turn&) { return Stopping{recall.loan}; }
+Next on(Stopping, Recall recall, GuestIndex, Reaction&) { return Stopping{recall.loan}; }
 
-Next on(Stopping state, Paused, GuestIndex guest, Turn& turn) {
-  if (state.loan > 0) turn.send(Returned{guest, state.loan});
+Next on(Stopping state, Paused, GuestIndex guest, Reaction& reaction) {
+  if (state.loan > 0) reaction.send(Returned{guest, state.loan});
   return Dropped{};
 }
 
 }  // namespace
 
-Next react(const State& state, GuestIndex guest, const Event& event, Turn& turn) {
-  return std::visit([&](const auto& s, const auto& e) { return on(s, e, guest, turn); }, state,
+Next react(const State& state, GuestIndex guest, const Event& event, Reaction& reaction) {
+  return std::visit([&](const auto& s, const auto& e) { return on(s, e, guest, reaction); }, state,
                     event);
 }
 

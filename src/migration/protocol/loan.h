@@ -14,7 +14,7 @@
 // its own until the guest is its resident. The source sends them on when it hears of that, or has
 // given leave and then heard nothing for too long.
 
-#include "migration/protocol/turn.h"
+#include "migration/protocol/reaction.h"
 
 namespace caravan::protocol {
 
@@ -45,7 +45,7 @@ struct Reconciling { uint32_t loan; Instant rests_until{}; };
 struct Gone { bool moved; };  // Or else deleted.
 
 using State = std::variant<Home, Pausing, Lent, Ahead, Recalling, Reconciling, Gone>;
-std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Turn& turn);
+std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Reaction& reaction);
 inline bool at_end(const State& state) { return is<Home, Reconciling, Gone>(state); }
 // The loan whose checkpoints are applied just now, if any.
 std::optional<uint32_t> checkpointing(const State& state);
@@ -82,7 +82,7 @@ struct Dropped {};
 
 using State =
     std::variant<Awaited, Arriving, Borrowed, Returning, Revoking, Resident, Stopping, Dropped>;
-std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Turn& turn);
+std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Reaction& reaction);
 inline bool at_end(const State& state) { return is<Resident, Dropped>(state); }
 // Whether giving the migration up would leave it as it is.
 bool stays(const State& state);

@@ -84,32 +84,33 @@ Facts after_restart(const std::string& host, Instant lease_end) {
 
 template <typename Copy, typename Loan, typename Commit>
 std::vector<Effect> Protocol<Copy, Loan, Commit>::step(const Event& event, Instant now, Look look) {
-  Turn turn{*terms_, state_.facts, now, look};
+  Reaction reaction{*terms_, state_.facts, now, look};
   const std::optional<Event> admitted = link::admit(state_.facts.link, event);
   if (!admitted) return {};
   const bool has_say = took_offer(state_.copy) || is<Abort>(*admitted);
-  dispatch(*admitted, turn);
-  for (size_t next = 0; next < turn.raised.size(); ++next) dispatch(Event(turn.raised[next]), turn);
-  if (!has_say) withhold_last_word(turn.effects);
-  return std::move(turn.effects);
+  dispatch(*admitted, reaction);
+  for (size_t next = 0; next < reaction.raised.size(); ++next)
+    dispatch(Event(reaction.raised[next]), reaction);
+  if (!has_say) withhold_last_word(reaction.effects);
+  return std::move(reaction.effects);
 }
 
 template <typename Copy, typename Loan, typename Commit>
-void Protocol<Copy, Loan, Commit>::dispatch(const Event& event, Turn& turn) {
-  note(event, state_.facts, turn.now);
-  advance(state_.facts.link, react(state_.facts.link, event, turn));
+void Protocol<Copy, Loan, Commit>::dispatch(const Event& event, Reaction& reaction) {
+  note(event, state_.facts, reaction.now);
+  advance(state_.facts.link, react(state_.facts.link, event, reaction));
   const auto tell_loan = [&](GuestIndex guest) {
     Loan& loan = state_.loans.at(raw(guest));
-    advance(loan, react(loan, guest, event, turn));
+    advance(loan, react(loan, guest, event, reaction));
   };
-  advance(state_.copy, react(state_.copy, event, turn));
+  advance(state_.copy, react(state_.copy, event, reaction));
   if (const std::optional<GuestIndex> guest = guest_named_by(event)) {
     tell_loan(*guest);
   } else if (!is<Remaining>(event)) {
     for (uint32_t each = 0; each < state_.loans.size(); ++each) tell_loan(GuestIndex{each});
   }
-  advance(state_.word, react(state_.word, event, turn));
-  advance(state_.commit, react(state_.commit, event, turn));
+  advance(state_.word, react(state_.word, event, reaction));
+  advance(state_.commit, react(state_.commit, event, reaction));
 }
 
 template class Protocol<source_copy::State, source_loan::State, source_commit::State>;
@@ -141,7 +142,7 @@ Guests guests_held(const SourceProtocol& source, Look look) {
 
 std::optional<Abort> last_word_of(const DestinationProtocol& destination) {
   const auto* const over = std::get_if<destination_commit::Over>(&destination.state().commit);
-  if (over == nullptr || over->end.verdict == Verdict::kCommitted) return std::nullopt;
+  if (over == nullptr || over->end.verdict == Conclusion::kCommitted) return std::nullopt;
   const std::optional<Settled>& last = destination.state().word.last;
   return Abort{over->end.reason, last ? std::optional(last->round.number) : std::nullopt,
                /*repeated=*/true, destination.state().word.dead};

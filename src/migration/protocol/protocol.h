@@ -60,7 +60,7 @@ class Protocol {
   const Loan& loan(GuestIndex guest) const { return state_.loans.at(raw(guest)); }
 
  private:
-  void dispatch(const Event& event, Turn& turn);
+  void dispatch(const Event& event, Reaction& reaction);
 
   const Terms* terms_;
   State state_;

@@ -98,7 +98,7 @@ std::string describe(const T& value) {
     return value ? "yes" : "no";
   } else if constexpr (std::same_as<T, Outcome>) {
     return value == Outcome::kCommit ? "commit" : "abort";
-  } else if constexpr (std::same_as<T, Verdict>) {
+  } else if constexpr (std::same_as<T, Conclusion>) {
     return std::array{"aborted", "refused", "fits", "committed", "unconfirmed"}.at(raw(value));
   } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
     return std::to_string(static_cast<uint64_t>(value));
@@ -150,17 +150,17 @@ inline auto all_but(Guests dead) {
 template <typename State>
 std::string outcome_of(const Row<State>& row, const Terms& terms) {
   const auto look = all_but(row.dead);
-  Turn turn{terms, row.facts, at(10s), look};
+  Reaction reaction{terms, row.facts, at(10s), look};
   std::optional<State> next;
-  if constexpr (requires { react(row.state, kA, row.event, turn); }) {
-    next = react(row.state, kA, row.event, turn);
+  if constexpr (requires { react(row.state, kA, row.event, reaction); }) {
+    next = react(row.state, kA, row.event, reaction);
   } else {
-    next = react(row.state, row.event, turn);
+    next = react(row.state, row.event, reaction);
   }
   std::vector<std::string> parts;
   if (next && describe(*next) != describe(row.state)) parts.push_back(describe(*next));
-  for (const Effect& effect : turn.effects) parts.push_back(describe(effect));
-  for (const Event& event : turn.raised) parts.push_back("!" + describe(event));
+  for (const Effect& effect : reaction.effects) parts.push_back(describe(effect));
+  for (const Event& event : reaction.raised) parts.push_back("!" + describe(event));
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 

@@ -8,7 +8,7 @@
 // for want of the peer's. That ends the copies of guests that the peer has, and lets those that it
 // refuses run again.
 
-#include "migration/protocol/turn.h"
+#include "migration/protocol/reaction.h"
 
 namespace caravan::protocol::word {
 
@@ -18,7 +18,7 @@ namespace caravan::protocol::word {
 struct State { std::optional<Settled> last; bool owed = false; Guests dead; Guests refused; };
 // clang-format on
 
-std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<State> react(const State& state, const Event& event, Reaction& reaction);
 std::optional<Request> request(const State& state, Look look);
 
 }  // namespace caravan::protocol::word

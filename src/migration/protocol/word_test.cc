@@ -27,9 +27,9 @@ TEST(Word, IsWorkedOutAfreshEachTimeThatItIsGiven) {
 
 TEST(Word, TheLastOneNamesTheRoundThatWon) {
   EXPECT_EQ("", failures<State>({
-      {State{}, Ended{Verdict::kAborted}, "Send(Abort(- no []))"},
-      {State{kTookBoth}, Ended{Verdict::kAborted}, "Send(Abort(0 no []))"},
-      {State{kTookBoth}, Ended{Verdict::kCommitted}, ""},
+      {State{}, Ended{Conclusion::kAborted}, "Send(Abort(- no []))"},
+      {State{kTookBoth}, Ended{Conclusion::kAborted}, "Send(Abort(0 no []))"},
+      {State{kTookBoth}, Ended{Conclusion::kCommitted}, ""},
   }));
 }
 
@@ -40,9 +40,9 @@ TEST(Word, EndsAQuarantine) {
   const auto look = [](GuestIndex) { return Holding::kQuarantined; };
   const auto orders_on = [&](const Event& event) {
     const Terms terms;
-    Turn turn{terms, kAlone, at(10s), look};
-    react(state, event, turn);
-    return describe(turn.effects);
+    Reaction reaction{terms, kAlone, at(10s), look};
+    react(state, event, reaction);
+    return describe(reaction.effects);
   };
   EXPECT_EQ(describe(request(state, look)), "Read(Round(0 [0 1]))");
   EXPECT_EQ(orders_on(Listed{}), "[]");
@@ -55,17 +55,17 @@ TEST(Word, EndsAQuarantine) {
 TEST(Word, ThatRefusesAGuestLetsItsCopyOutOfQuarantine) {
   const auto look = [](GuestIndex) { return Holding::kQuarantined; };
   const Terms terms;
-  Turn turn{terms, kAlone, at(10s), look};
-  State state = react({Settled{kBoth}}, Listed{.peers_word = Word{0, {}, {kB}}}, turn).value();
+  Reaction reaction{terms, kAlone, at(10s), look};
+  State state = react({Settled{kBoth}}, Listed{.peers_word = Word{0, {}, {kB}}}, reaction).value();
   EXPECT_EQ(describe(request(state, look)), "TakeBack(Round(0 [0 1]) [1] [])");
   EXPECT_EQ(describe(request(state, all_but({kA, kB}))), "-");
 
   // An operator has deleted it, or revived it elsewhere.
-  EXPECT_EQ(describe(request(react(state, TakenBack{0, {kB}}, turn).value(), look)),
+  EXPECT_EQ(describe(request(react(state, TakenBack{0, {kB}}, reaction).value(), look)),
             "Read(Round(0 [0 1]))");
-  EXPECT_EQ(describe(turn.effects), "[]");
-  state = react(state, TakenBack{0, {kB}, {{kB, Epoch{3}}}}, turn).value();
-  EXPECT_EQ(describe(turn.effects), "[Reinstate(1 3)]");
+  EXPECT_EQ(describe(reaction.effects), "[]");
+  state = react(state, TakenBack{0, {kB}, {{kB, Epoch{3}}}}, reaction).value();
+  EXPECT_EQ(describe(reaction.effects), "[Reinstate(1 3)]");
 }
 
 }  // namespace

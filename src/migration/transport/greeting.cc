@@ -37,13 +37,13 @@ Status dial_one(Link& link, const Peer& peer, const wire::Hello& hello, const Tl
 
 // Cuts a connection off if it is still there when time is up. A stream's patience is only for each
 // read, which a caller could satisfy with a byte at a time.
-class Deadline {
+class TimeLimit {
  public:
-  Deadline(const Fd& socket, Duration limit)
+  TimeLimit(const Fd& socket, Duration limit)
       : socket_(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)), watch_([this, limit] {
           if (met_.wait(limit)) ::shutdown(socket_.get(), SHUT_RDWR);
         }) {}
-  ~Deadline() { met_.close(); }
+  ~TimeLimit() { met_.close(); }
 
  private:
   Fd socket_;
@@ -159,7 +159,7 @@ Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_
 
 Result<Caller> answer(Fd socket, const TlsContext& tls, Duration patience,
                       const std::function<Status(const wire::Hello&)>& admit) {
-  const Deadline deadline(socket, patience);
+  const TimeLimit deadline(socket, patience);
   Caller caller;
   ASSIGN_OR_RETURN(caller.stream,
                    Stream::open(std::move(socket), Stream::Role::kAccepted, tls, patience));

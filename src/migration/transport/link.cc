@@ -143,14 +143,15 @@ Status Link::send(const Pump& pump) {
   for (Instant last_sent = Clock::now(); !closing_.closed();) {
     outflow.tend(Clock::now(), lossy_path_);
     if (bulk) tend_bulk(pump, outflow);
-    const Turn turn = wait_for_turn(pump);
-    const bool produced = turn == Turn::kOnlyBrief
+    const Opening opening = wait_for_opening(pump);
+    const bool produced = opening == Opening::kOnlyBrief
                               ? ports_.produce_brief(message)
-                              : turn != Turn::kNotYet && ports_.produce(pump.lane, message);
-    if (bulk && turn != Turn::kNotYet) pacer_.note_backlog(produced);
+                              : opening != Opening::kNotYet && ports_.produce(pump.lane, message);
+    if (bulk && opening != Opening::kNotYet) pacer_.note_backlog(produced);
     if (!produced) {
-      if (turn != Turn::kNotYet)
-        wanted.wait(turn == Turn::kOnlyBrief ? kRecheck : outflow.longest_idle(kKeepAliveInterval));
+      if (opening != Opening::kNotYet)
+        wanted.wait(opening == Opening::kOnlyBrief ? kRecheck
+                                                   : outflow.longest_idle(kKeepAliveInterval));
       if (Clock::now() - last_sent < outflow.longest_idle(kKeepAliveInterval)) continue;
       message.clear();
     }
@@ -165,7 +166,7 @@ Status Link::send(const Pump& pump) {
 
     // While the link waits for us, compressing would only make it wait longer.
     const bool compress = compress_ && bulk && !message.header.has_padding() &&
-                          (turn == Turn::kLinkBusy || outflow.backed_up());
+                          (opening == Opening::kLinkBusy || outflow.backed_up());
     RETURN_IF_ERROR(transmit(pump, message, compress ? &compressor : nullptr));
     if (message.can_gather) std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
   }
@@ -202,26 +203,26 @@ Status Link::transmit(const Pump& pump, const Message& message, Compressor* comp
   return pump.stream->flush();
 }
 
-Link::Turn Link::wait_for_turn(const Pump& pump) {
+Link::Opening Link::wait_for_opening(const Pump& pump) {
   // What is urgent may run up a debt, which bulk then waits out.
   constexpr Duration kUrgentCredit = 20ms;
   const bool bulk = pump.lane == Lane::kBulk;
   if (bulk && pump.rank == 0) choose_width(pump);
   if (pump.rank >= width_) {
     called_up_.at(pump.rank).wait(kKeepAliveInterval);
-    return Turn::kNotYet;
+    return Opening::kNotYet;
   }
 
   const Duration debt = pacer_.debt(Clock::now()) - (bulk ? 0ms : kUrgentCredit);
   // One large message can run up seconds of it, which heartbeats and leases cannot wait for.
-  if (debt > kRecheck && !bulk) return Turn::kOnlyBrief;
+  if (debt > kRecheck && !bulk) return Opening::kOnlyBrief;
   if (debt > kRecheck) {
     std::this_thread::sleep_for(kRecheck);
-    return Turn::kNotYet;
+    return Opening::kNotYet;
   }
   if (debt > 0s) std::this_thread::sleep_for(debt);
-  if (bulk && !wait_for(pump.stream->fd(), POLLOUT, kRecheck)) return Turn::kNotYet;
-  return debt > -1ms ? Turn::kLinkBusy : Turn::kLinkIdle;
+  if (bulk && !wait_for(pump.stream->fd(), POLLOUT, kRecheck)) return Opening::kNotYet;
+  return debt > -1ms ? Opening::kLinkBusy : Opening::kLinkIdle;
 }
 
 void Link::choose_width(const Pump& first) {

@@ -62,8 +62,8 @@ class Link final : public Carrier {
   Status write_probe(const Pump& pump);
   Status send(const Pump& pump);
   // Waits until the stream should carry more, unless that is not soon.
-  enum class Turn { kNotYet, kOnlyBrief, kLinkIdle, kLinkBusy };
-  Turn wait_for_turn(const Pump& pump);
+  enum class Opening { kNotYet, kOnlyBrief, kLinkIdle, kLinkBusy };
+  Opening wait_for_opening(const Pump& pump);
   void tend_bulk(const Pump& pump, Outflow& outflow);
   Status transmit(const Pump& pump, const Message& message, Compressor* compressor);
   void choose_width(const Pump& first);

@@ -213,14 +213,14 @@ class Call {
   }
   void add(const Decision& decision) { *answer_.mutable_migration() = to_message(decision); }
   void add(const MigrationEntry& entry) { *answer_.mutable_migration() = to_message(entry); }
-  void add(const Registry::Verdict& verdict) {
+  void add(const Registry::AfterProposal& verdict) {
     answer_.set_outcome(to_message(verdict.outcome));
     answer_.set_yes(verdict.retracted);
   }
   void add(const HostEntry& entry) {
     calls::Host& host = *answer_.add_hosts();
     *host.mutable_record() = entry.record;
-    if (entry.record.name() != self_.host) host.mutable_record()->clear_token();
+    if (entry.record.name() != self_.host) host.mutable_record()->clear_badge();
     host.set_alive(entry.alive);
     host.set_cordoned(entry.cordoned);
     host.set_cordoned_by(entry.cordoned_by);

@@ -57,11 +57,11 @@ TEST_F(Calls, TheCertificateNamesTheCallerWhateverTheRequestSays) {
 
 TEST_F(Calls, AHostLearnsNeitherTheUidsNorTheTokenOfAnother) {
   records::Host record = host_at("a", "192.0.2.1:7400");
-  record.set_token("secret");
+  record.set_badge("secret");
   must(a_.register_host(record));
   open_migration();
-  EXPECT_EQ(must(a_.host("a")).record.token(), "secret");
-  EXPECT_EQ(must(c_.host("a")).record.token(), "");
+  EXPECT_EQ(must(a_.host("a")).record.badge(), "secret");
+  EXPECT_EQ(must(c_.host("a")).record.badge(), "");
   EXPECT_THAT(must(c_.locate(group_on({"a"}, 2, "vm", /*uid=*/2))), IsEmpty());
   EXPECT_THAT(must(b_.locate(vms_)), SizeIs(2));
 }

@@ -40,7 +40,7 @@ class HostRegistry {
   Result<calls::Synced> sync(const calls::Sync& request = {});  // See sync.h.
   Status sign_off();
   Status publish_roster(const records::Roster& roster);
-  // Without figures or who has cordoned it, and another host's without its token.
+  // Without figures or who has cordoned it, and another host's without its badge.
   Result<HostEntry> host(const std::string& name);
   Result<bool> is_alive(const std::string& host);
   Status cordon(const std::string& by);

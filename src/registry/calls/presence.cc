@@ -21,7 +21,7 @@ uint64_t question_in(calls::Request request) {
   request.clear_seen();
   request.clear_neighbours();
   request.mutable_stamp()->clear_revision();
-  request.mutable_stamp()->clear_seal();
+  request.mutable_stamp()->clear_signature();
   request.mutable_stamp()->clear_run();
   request.mutable_sync()->clear_sequence();
   request.mutable_sync()->clear_figures();

@@ -54,11 +54,12 @@ Transaction retraction_by(const Incarnation& self, const api::Migration& status,
   return retraction;
 }
 
-Result<Registry::Verdict> propose(Store& store, const Incarnation& self, const std::string& id,
-                                  const Transaction& proposal, uint32_t attempt = 0) {
+Result<Registry::AfterProposal> propose(Store& store, const Incarnation& self,
+                                        const std::string& id, const Transaction& proposal,
+                                        uint32_t attempt = 0) {
   ASSIGN_OR_RETURN(const auto after, store.transact(proposal));
   if (!after.has(keys::group(id))) return forgotten(self.host, id);
-  return Registry::Verdict{outcome_in(after, id), after.has(keys::retracted(id, attempt))};
+  return Registry::AfterProposal{outcome_in(after, id), after.has(keys::retracted(id, attempt))};
 }
 
 Status write_for(Store& store, const std::string& id, Transaction write) {
@@ -188,26 +189,27 @@ Status Registry::record_leave(const Incarnation& self, const records::Migration&
                                {keys::open(move.status().destination(), id), keys::kDestination}}});
 }
 
-Result<Registry::Verdict> Registry::commit(const Incarnation& self, const records::Migration& move,
-                                           uint32_t attempt) {
+Result<Registry::AfterProposal> Registry::commit(const Incarnation& self,
+                                                 const records::Migration& move, uint32_t attempt) {
   const std::string& id = move.status().id();
   const bool by_source = self.host == move.status().source();
   const Transaction commit =
       commit_by(self, by_source ? keys::kSource : keys::kDestination, id, attempt);
-  ASSIGN_OR_RETURN(const Verdict verdict, propose(*store_, self, id, commit, attempt));
+  ASSIGN_OR_RETURN(const AfterProposal verdict, propose(*store_, self, id, commit, attempt));
   // Every read of a VM reads the records of the moves that await their transfer. A source needs no
   // other host for its commit, so it could leave any number of those.
   if (by_source && verdict.outcome == Outcome::kCommit) RETURN_IF_ERROR(transfer(*store_, move));
   return verdict;
 }
 
-Result<Registry::Verdict> Registry::retract(const Incarnation& self, const records::Migration& move,
-                                            uint32_t attempt) {
+Result<Registry::AfterProposal> Registry::retract(const Incarnation& self,
+                                                  const records::Migration& move,
+                                                  uint32_t attempt) {
   return propose(*store_, self, move.status().id(), retraction_by(self, move.status(), attempt),
                  attempt);
 }
 
-Result<Registry::Verdict> Registry::abort(const Incarnation& self, const std::string& id) {
+Result<Registry::AfterProposal> Registry::abort(const Incarnation& self, const std::string& id) {
   return propose(*store_, self, id, abort_of(id));
 }
 

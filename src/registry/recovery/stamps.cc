@@ -26,33 +26,34 @@ records::Run run_in(const Snapshot& snapshot) {
   return run;
 }
 
-constexpr size_t kSealBytes = 16;
+constexpr size_t kSignatureBytes = 16;
 constexpr int kSecretsKept = 2;
 
-std::string seal_of(const Stamp& stamp, const std::string& secret) {
+std::string signature_of(const Stamp& stamp, const std::string& secret) {
   const std::array<uint64_t, 4> facts = {stamp.generation(), stamp.run(),
                                          static_cast<uint64_t>(stamp.began_unix_ms()),
                                          static_cast<uint64_t>(stamp.revision())};
-  std::array<unsigned char, EVP_MAX_MD_SIZE> seal{};
+  std::array<unsigned char, EVP_MAX_MD_SIZE> signature{};
   CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
-             reinterpret_cast<const unsigned char*>(facts.data()), sizeof facts, seal.data(),
+             reinterpret_cast<const unsigned char*>(facts.data()), sizeof facts, signature.data(),
              nullptr) != nullptr);
-  return {seal.begin(), seal.begin() + kSealBytes};
+  return {signature.begin(), signature.begin() + kSignatureBytes};
 }
 
 // Whether the stamp proves that the registry once knew more than it does `now`. Its revision may
 // have caught up again, but not within the same run.
 Result<bool> proves_loss(Store& store, const Stamp& stamp, const Snapshot& now) {
   const records::Run run = run_in(now);
-  const auto has_sealed = [&](const std::string& secret) {
-    const std::string seal = seal_of(stamp, secret);
-    const size_t end = std::min(stamp.seal().size(), kSecretsKept * kSealBytes);
-    for (size_t at = 0; at + kSealBytes <= end; at += kSealBytes) {
-      if (CRYPTO_memcmp(&stamp.seal()[at], seal.data(), kSealBytes) == 0) return true;
+  const auto has_signed = [&](const std::string& secret) {
+    const std::string signature = signature_of(stamp, secret);
+    const size_t end = std::min(stamp.signature().size(), kSecretsKept * kSignatureBytes);
+    for (size_t at = 0; at + kSignatureBytes <= end; at += kSignatureBytes) {
+      if (CRYPTO_memcmp(&stamp.signature()[at], signature.data(), kSignatureBytes) == 0)
+        return true;
     }
     return false;
   };
-  if (std::ranges::none_of(run.secrets(), has_sealed)) return false;
+  if (std::ranges::none_of(run.secrets(), has_signed)) return false;
   const Generation current = generation_in(now);
   // The upgrade begins a fleet's first generation, so any other one is later than its data.
   if (stamp.generation() != current.id()) {
@@ -159,7 +160,7 @@ Result<bool> reinstate(Store& store, const records::Host& record, const Snapshot
   // Data that the host has never seen may have given its number to an earlier agent of its own.
   const auto known = decode<records::Host>(now, keys::host_record(host));
   const bool is_own = known.ok() && known->api_address() == record.api_address() &&
-                      known->token() == record.token();
+                      known->badge() == record.badge();
   const int64_t era = known.ok() ? known->era_unix_ms() : 0;
   const bool counted_apart = era != 0 && record.era_unix_ms() != 0 && era != record.era_unix_ms();
   if (counted_apart ? era < record.era_unix_ms() : recorded < record.incarnation()) {
@@ -253,7 +254,8 @@ Stamp stamp_of(const Snapshot& snapshot) {
   stamp.set_run(run.id());
   stamp.set_revision(raw(snapshot.revision));
   // Members that go back may know only the earlier secret, and empty ones only the later.
-  for (const std::string& secret : run.secrets()) *stamp.mutable_seal() += seal_of(stamp, secret);
+  for (const std::string& secret : run.secrets())
+    *stamp.mutable_signature() += signature_of(stamp, secret);
   return stamp;
 }
 
@@ -302,7 +304,7 @@ Status rejoin(Store& store, const std::string& host, const calls::Rejoining& rej
     ASSIGN_OR_RETURN(const bool lost, proves_loss(store, stamp, now));
     if (!lost && !now.has(keys::beginning())) return true;
     const Generation last = generation_in(now);
-    Generation next = generation_of(hash_text(stamp.seal(), mix(run_in(now).id(), last.id())),
+    Generation next = generation_of(hash_text(stamp.signature(), mix(run_in(now).id(), last.id())),
                                     Generation::ROLLED_BACK, last.data_id());
     next.set_began_unix_ms(std::max(next.began_unix_ms(), stamp.began_unix_ms() + 1));
     RETURN_IF_ERROR(begin_generation(store, GenerationId{lost ? last.id() : 0}, next));

@@ -3,9 +3,9 @@
 // How the registry finds out that it has lost data, and how hosts rejoin it then.
 //
 // Each answer to a host has a stamp: the generation, the run and the revision, under the members'
-// seal. Each request brings the latest one back, and is served only if the registry's data has come
-// that far. Otherwise the host must first rejoin. Only a sealed stamp can begin a generation, and
-// none can do so twice, so a host that lies or has merely been away begins none.
+// signature. Each request brings the latest one back, and is served only if the registry's data has
+// come that far. Otherwise the host must first rejoin. Only a signed stamp can begin a generation,
+// and none can do so twice, so a host that lies or has merely been away begins none.
 
 #include <string>
 #include <vector>

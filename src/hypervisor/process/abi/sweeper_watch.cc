@@ -10,7 +10,7 @@
 namespace caravan {
 
 // Many guests do this at once, so the sweeper inherits a lock that keeps them from starting more.
-Status start_sweeper(const std::string& token) {
+Status start_sweeper(const std::string& badge) {
   ASSIGN_OR_RETURN(const Fd ledger,
                    open_file(fmt::format("/proc/self/fd/{}", int{kLedgerFd}), O_RDWR));
   if (!try_to_take(LedgerLock::kSweeper, ledger.get())) return ok();
@@ -25,7 +25,7 @@ Status start_sweeper(const std::string& token) {
   std::error_code unknown;  // A VM must not end for want of it, as it would in `own_program`.
   std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", unknown);
   if (unknown) return with_errno(unknown.value(), "cannot find the sweeper");
-  return spawn({program.replace_filename("caravan"), "--agent", token, "--sweep"}, options)
+  return spawn({program.replace_filename("caravan"), "--agent", badge, "--sweep"}, options)
       .status();
 }
 
@@ -41,7 +41,7 @@ Instant SweeperWatch::look(Instant now) {
     absences_ = 0;
     swept_ = false;
   } else if (!swept_ && ++absences_ >= kLooks) {
-    swept_ = start_sweeper(token_).ok();
+    swept_ = start_sweeper(badge_).ok();
   }
   return due_;
 }

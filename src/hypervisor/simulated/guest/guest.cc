@@ -324,14 +324,15 @@ bool Guest::serve(Client& client, bool lent) {
   const std::optional<uint32_t> page = page_written_by(*connection.request());
   const Instant sent_by = std::min({client.waits_since, moment_, connection.open_until()});
   const uint64_t serial = client.name.serial;
-  switch (page ? order_.judge(connection, serial, *page, sent_by) : WriteOrder::Verdict::kExecute) {
-    case WriteOrder::Verdict::kRefuse:
+  switch (page ? order_.judge(connection, serial, *page, sent_by)
+               : WriteOrder::Disposition::kExecute) {
+    case WriteOrder::Disposition::kRefuse:
       connection.answer({kOvertaken});
       return true;
-    case WriteOrder::Verdict::kAwaitOthers:
+    case WriteOrder::Disposition::kAwaitOthers:
       held_back_ = true;
       return false;
-    case WriteOrder::Verdict::kExecute:
+    case WriteOrder::Disposition::kExecute:
       if (lent && !queue_for(client)) {
         client.stuck_since = kNever;  // It waits for room, which is not its fault.
         return false;
@@ -339,12 +340,12 @@ bool Guest::serve(Client& client, bool lent) {
       if (!lent && !execute_for(client)) break;
       if (page) order_.note_write(*page, sent_by, serial);
       return true;
-    case WriteOrder::Verdict::kSeekConfirmation:
+    case WriteOrder::Disposition::kSeekConfirmation:
       if (!connection.awaits_confirmation()) client.doubted_since = now_;
       connection.seek_confirmation();
       has_come(client.doubted_since + kPatience);
       break;
-    case WriteOrder::Verdict::kAwaitProof:
+    case WriteOrder::Disposition::kAwaitProof:
       break;
   }
   client.stuck_since = std::min(client.stuck_since, now_);

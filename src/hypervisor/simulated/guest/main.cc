@@ -103,8 +103,8 @@ Status leave_agents_cgroup() {
 int run(int argc, char** argv) {
   CLI::App app("One simulated VM. An agent starts it: see `caravan vm create`.", "caravan-guest");
   // These two only tell `ps`, and an agent that has restarted, whose process this is.
-  std::string token;
-  app.add_option("--agent", token, "The token of its host");
+  std::string badge;
+  app.add_option("--agent", badge, "The badge of its host");
   const CLI::Option* const vm = app.add_option("--vm", "Its name");
   int forwarded = 0;
   // An agent alone gives this, so it is off for a VM. It selects the process's role, and has no
@@ -132,7 +132,7 @@ int run(int argc, char** argv) {
   const Status status = *replaying      ? replay(options)
                         : *sentinel     ? run_sentinel()
                         : forwarded > 0 ? run_signal_forwarder(forwarded)
-                                        : run_guest_process(token);
+                                        : run_guest_process(badge);
   if (status.ok()) return 0;
   std::cerr << "caravan-guest: " << status.message() << '\n';
   return status.code() == Code::kInvalidArgument ? 2 : 1;

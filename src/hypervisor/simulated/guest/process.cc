@@ -31,8 +31,8 @@ constexpr Duration kAcceptAgainAfter = 100ms;
 class EventLoop {
  public:
   EventLoop(Guest& guest, std::optional<Arena>& arena, Listeners& listeners,
-            const std::string& token)
-      : guest_(guest), arena_(arena), listeners_(listeners), sweeper_watch_(token) {}
+            const std::string& badge)
+      : guest_(guest), arena_(arena), listeners_(listeners), sweeper_watch_(badge) {}
 
   Status run() {
     if (!watch(kGuestDoorbellFd, EPOLLIN) || !watch(kListenerFd, EPOLLIN | EPOLLET)) {
@@ -169,7 +169,7 @@ class EventLoop {
 
 }  // namespace
 
-Status run_guest_process(const std::string& token) {
+Status run_guest_process(const std::string& badge) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGCHLD, SIG_IGN);  // Nobody waits for a sweeper.
   // A terminal sends these to the agent's whole group, and they are meant for the agent.
@@ -181,9 +181,9 @@ Status run_guest_process(const std::string& token) {
   Listeners listeners(Fd(kListenerFd), region.control());
   ASSIGN_OR_RETURN(const std::unique_ptr<Guest> guest,
                    Guest::boot(region, *arena, Endpoint::of_socket(listeners.latest())));
-  RETURN_IF_ERROR(EventLoop(*guest, arena, listeners, token).run());
+  RETURN_IF_ERROR(EventLoop(*guest, arena, listeners, badge).run());
   const bool orphaned = !region.control().retired && wait_for(kAgentProcessFd, POLLIN, 0s);
-  return orphaned ? start_sweeper(token) : ok();
+  return orphaned ? start_sweeper(badge) : ok();
 }
 
 }  // namespace caravan

@@ -7,7 +7,7 @@
 namespace caravan {
 
 // Runs a Guest on the descriptors that its agent left it (GuestFd), giving it sockets and a clock.
-// Returns at the guest's `exit_at`, or if it cannot boot. `token` is that of its host.
-Status run_guest_process(const std::string& token);
+// Returns at the guest's `exit_at`, or if it cannot boot. `badge` is that of its host.
+Status run_guest_process(const std::string& badge);
 
 }  // namespace caravan

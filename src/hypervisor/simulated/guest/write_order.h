@@ -24,7 +24,7 @@ namespace caravan {
 // While the guest is lent, a write counts as executed when it joins the queue.
 class WriteOrder {
  public:
-  enum class Verdict { kExecute, kAwaitOthers, kAwaitProof, kSeekConfirmation, kRefuse };
+  enum class Disposition { kExecute, kAwaitOthers, kAwaitProof, kSeekConfirmation, kRefuse };
 
   void begin_batch() { leftovers_.fill(kNever); }
 
@@ -39,13 +39,14 @@ class WriteOrder {
 
   // For a write that had been sent by that instant, which is no later than `open_until`. Clients'
   // serial numbers begin at 1.
-  Verdict judge(const Connection& writer, uint64_t serial, uint32_t page, Instant sent_by) const {
+  Disposition judge(const Connection& writer, uint64_t serial, uint32_t page,
+                    Instant sent_by) const {
     if (is_stale(writer, page))
-      return writer.may_prove_open() ? Verdict::kAwaitProof : Verdict::kRefuse;
-    if (leftovers_.at(page) < sent_by) return Verdict::kAwaitOthers;
+      return writer.may_prove_open() ? Disposition::kAwaitProof : Disposition::kRefuse;
+    if (leftovers_.at(page) < sent_by) return Disposition::kAwaitOthers;
     const bool sure = writer.surely_open_until() >= written_by_.at(page);
-    return sure || last_writers_.at(page) == serial ? Verdict::kExecute
-                                                    : Verdict::kSeekConfirmation;
+    return sure || last_writers_.at(page) == serial ? Disposition::kExecute
+                                                    : Disposition::kSeekConfirmation;
   }
 
   void note_write(uint32_t page, Instant sent_by, uint64_t serial = 0) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// A host's token marks its processes, so that its next agent can find them (orphans.h).
+// A host's badge marks its processes, so that its next agent can find them (orphans.h).
 //
 // etcd has it. The state folder has a copy, so that an agent need not wait for etcd to serve its
 // guests, and can still find them if etcd has forgotten the host.
@@ -23,9 +23,9 @@ std::string key_of_authority(const AgentOptions& options);
 // Where the host's guests print.
 std::filesystem::path guest_log(const AgentOptions& options);
 
-std::optional<std::string> remembered_token(const AgentOptions& options);
+std::optional<std::string> remembered_badge(const AgentOptions& options);
 // The state folder must exist.
-void remember_token(const AgentOptions& options, const std::string& token);
+void remember_badge(const AgentOptions& options, const std::string& badge);
 
 // The host's marks (claim.h): its name and authority's key with its address, and the same with its
 // etcd. No host of another cluster has either, and an agent that comes back keeps at least one.
@@ -34,14 +34,14 @@ std::vector<std::string> marks_of(const AgentOptions& options);
 std::string mark_of_address(const AgentOptions& options);
 
 // If the host has none, it follows from its name, authority and network and the folder's path.
-Result<std::string> token_of_guests(const AgentOptions& options, const Search& search);
+Result<std::string> badge_of_guests(const AgentOptions& options, const Search& search);
 // That of the host's earlier agents. If etcd knows of none, it is that of the host's guests.
-Result<std::string> recorded_token(HostRegistry& registry, const AgentOptions& options,
+Result<std::string> recorded_badge(HostRegistry& registry, const AgentOptions& options,
                                    const Search& search);
 
-// Fails if etcd's token for the host is not `token`, and marks guests on this machine. An agent can
+// Fails if etcd's badge for the host is not `badge`, and marks guests on this machine. An agent can
 // serve only one arena, so the next one is left to start with etcd's.
-Status confirm_token(HostRegistry& registry, const AgentOptions& options, const std::string& token,
+Status confirm_badge(HostRegistry& registry, const AgentOptions& options, const std::string& badge,
                      const Search& search);
 
 enum class Whereabouts { kThisMachine, kAnswersElsewhere, kSilentElsewhere };

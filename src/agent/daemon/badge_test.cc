@@ -1,4 +1,4 @@
-#include "agent/daemon/token.h"
+#include "agent/daemon/badge.h"
 
 #include <sched.h>
 
@@ -29,7 +29,7 @@ class Namesake : public testing::Test {
 };
 
 TEST_F(Namesake, CannotTakeAHostWhoseAgentStillAnswers) {
-  remember_token(options_, "token");
+  remember_badge(options_, "badge");
   EXPECT_THAT(starts(Whereabouts::kAnswersElsewhere),
               FailsWith(Code::kAlreadyExists, "already has an agent"));
 }
@@ -85,10 +85,10 @@ TEST_F(Namesake, GainsNothingByAnEarlierCopyOfTheHostsVm) {
 
 TEST_F(Namesake, GainsNothingByACopyOfTheStateFolder) {
   records::Host record = host_at("a", "192.0.2.1:7400");
-  record.set_token("token");
+  record.set_badge("badge");
   const Incarnation a = must(registry_.register_host(record));
   must(registry_.add_vms(a, group_on(a, 1)));
-  remember_token(options_, "token");
+  remember_badge(options_, "badge");
   EXPECT_THAT(starts(Whereabouts::kSilentElsewhere),
               FailsWith(Code::kAlreadyExists, "is another machine"));
 }
@@ -123,10 +123,10 @@ TEST(Token, DiffersBetweenContainersThatAgreeInAllElse) {
   const AgentOptions options{.name = "a", .state_dir = "/var/lib/caravan"};
   std::optional<std::string> other;
   std::thread([&] {
-    if (::unshare(CLONE_NEWNET) == 0) other = must(recorded_token(registry, options, {}));
+    if (::unshare(CLONE_NEWNET) == 0) other = must(recorded_badge(registry, options, {}));
   }).join();
   if (!other) GTEST_SKIP() << "it needs the right to make a network namespace";
-  EXPECT_NE(must(recorded_token(registry, options, {})), *other);
+  EXPECT_NE(must(recorded_badge(registry, options, {})), *other);
 }
 
 }  // namespace

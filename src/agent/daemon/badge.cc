@@ -1,4 +1,4 @@
-#include "agent/daemon/token.h"
+#include "agent/daemon/badge.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -16,7 +16,7 @@ namespace caravan {
 namespace {
 
 // By name, so that a folder which was another host's gives no claim to that host's guests.
-std::filesystem::path token_file(const AgentOptions& options) {
+std::filesystem::path badge_file(const AgentOptions& options) {
   return options.state_dir / (options.name + ".token");
 }
 
@@ -25,7 +25,7 @@ std::string authority_of(const AgentOptions& options) {
 }
 
 // Containers of unrelated clusters may agree in all else. A guest keeps its network while it lives.
-std::string derived_token(const AgentOptions& options) {
+std::string derived_badge(const AgentOptions& options) {
   std::error_code unknown;
   const std::filesystem::path folder =
       (std::filesystem::absolute(options.state_dir, unknown) / "").lexically_normal();
@@ -49,18 +49,18 @@ std::filesystem::path guest_log(const AgentOptions& options) {
   return options.state_dir / "guests.log";
 }
 
-std::optional<std::string> remembered_token(const AgentOptions& options) {
-  std::string token;
-  if (std::ifstream(token_file(options)) >> token) return token;
+std::optional<std::string> remembered_badge(const AgentOptions& options) {
+  std::string badge;
+  if (std::ifstream(badge_file(options)) >> badge) return badge;
   return std::nullopt;
 }
 
-// It need not be durable or atomic: a token that is lost or cut short finds no process.
-void remember_token(const AgentOptions& options, const std::string& token) {
-  if (remembered_token(options) == token) return;
-  if (std::ofstream(token_file(options)) << token << '\n' << std::flush) return;
+// It need not be durable or atomic: a badge that is lost or cut short finds no process.
+void remember_badge(const AgentOptions& options, const std::string& badge) {
+  if (remembered_badge(options) == badge) return;
+  if (std::ofstream(badge_file(options)) << badge << '\n' << std::flush) return;
   spdlog::warn("cannot write {}, so the next agent will need etcd to find its VMs",
-               token_file(options).string());
+               badge_file(options).string());
 }
 
 std::vector<std::string> marks_of(const AgentOptions& options) {
@@ -75,29 +75,29 @@ std::string mark_of_address(const AgentOptions& options) {
   return fmt::format("\n{}\n{}", key_of_authority(options), options.listen.to_string());
 }
 
-Result<std::string> token_of_guests(const AgentOptions& options, const Search& search) {
-  return recover_token({options.name, guest_log(options), derived_token(options)}, search);
+Result<std::string> badge_of_guests(const AgentOptions& options, const Search& search) {
+  return recover_badge({options.name, guest_log(options), derived_badge(options)}, search);
 }
 
-Result<std::string> recorded_token(HostRegistry& registry, const AgentOptions& options,
+Result<std::string> recorded_badge(HostRegistry& registry, const AgentOptions& options,
                                    const Search& search) {
   const Result<HostEntry> known = registry.host(options.name);
-  if (known.ok()) return known->record.token();
+  if (known.ok()) return known->record.badge();
   if (!absl::IsNotFound(known.status()) && !absl::IsDataLoss(known.status())) return known.status();
-  return token_of_guests(options, search);
+  return badge_of_guests(options, search);
 }
 
-Status confirm_token(HostRegistry& registry, const AgentOptions& options, const std::string& token,
+Status confirm_badge(HostRegistry& registry, const AgentOptions& options, const std::string& badge,
                      const Search& search) {
-  ASSIGN_OR_RETURN(const std::string recorded, recorded_token(registry, options, search));
-  if (recorded == token) return ok();
+  ASSIGN_OR_RETURN(const std::string recorded, recorded_badge(registry, options, search));
+  if (recorded == badge) return ok();
   ASSIGN_OR_RETURN(const Orphans others, find_orphans(recorded, search));
   if (others.guests.empty()) return ok();
-  remember_token(options, recorded);
+  remember_badge(options, recorded);
   return error(Code::kFailedPrecondition,
                "the state folder was out of date: etcd gives host {} other VMs than those whose "
                "command lines say {}, which are left running; start the agent again",
-               options.name, token);
+               options.name, badge);
 }
 
 Whereabouts whereabouts_of(Endpoint agent) {

@@ -110,7 +110,7 @@ inline Guests runnable(Guests guests, Look look) {
 }
 
 // One event's way through the machines: what a rule may read, and where its output goes.
-struct Turn {
+struct Reaction {
   const Terms& terms;
   const Facts& facts;
   Instant now;
@@ -128,8 +128,8 @@ struct Turn {
   void protocol_error(std::string_view what) { give_up("protocol error: {}", what); }
 };
 
-// A machine is a variant of states and a list of rules, each `on(state, event, turn)`, which gives
-// the next state. Where there is no rule, the event is none of its business in that state.
+// A machine is a variant of states and a list of rules, each `on(state, event, reaction)`, which
+// gives the next state. Where there is no rule, the event is none of its business in that state.
 inline constexpr std::nullopt_t kStay = std::nullopt;
 
 template <typename T, typename... Ts>

@@ -10,6 +10,8 @@ target_compile_options(caravan_options INTERFACE
 set(caravan_test_timeout 300)
 add_library(caravan_test_main STATIC tests/main.cc)
 target_link_libraries(caravan_test_main PUBLIC caravan_options GTest::gmock)
+target_include_directories(caravan_test_main PUBLIC tests)
+target_compile_definitions(caravan_test_main PRIVATE CARAVAN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
 # Says that this folder's tests run in simulated time. No verdict of theirs depends on the machine's
 # speed, so they get only the processors that other tests leave, and the timeout only catches a hang.
@@ -44,8 +46,7 @@ function(caravan_test name)
   cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
   add_executable(${name} ${ARG_SOURCES})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-  target_compile_definitions(${name} PRIVATE
-    CARAVAN_TEST CARAVAN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  target_compile_definitions(${name} PRIVATE CARAVAN_TEST)
   target_link_libraries(${name} PRIVATE ${ARG_USES} caravan_test_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
     PROPERTIES TIMEOUT ${caravan_test_timeout})

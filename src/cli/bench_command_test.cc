@@ -9,6 +9,7 @@
 #include "base/process.h"
 #include "base/testing.h"
 #include "base/units.h"
+#include "project.h"
 
 namespace caravan {
 namespace {
@@ -16,7 +17,7 @@ namespace {
 using testing::HasSubstr;
 
 std::string scenario(std::string_view name) {
-  return fmt::format("{}/scenarios/{}.toml", CARAVAN_SOURCE_DIR, name);
+  return project_file(fmt::format("scenarios/{}.toml", name));
 }
 
 Result<std::string> bench(const std::string& path, std::vector<std::string> flags) {

@@ -13,6 +13,7 @@
 #include "outcomes/drain.h"
 #include "outcomes/range.h"
 #include "outcomes/verdict.h"
+#include "project.h"
 
 namespace caravan::sim {
 namespace {
@@ -63,7 +64,7 @@ std::vector<Case> cases() {
 }
 
 Drain drain_of(const char* scenario, double scale) {
-  const std::string path = fmt::format("{}/scenarios/{}.toml", CARAVAN_SOURCE_DIR, scenario);
+  const std::string path = project_file(fmt::format("scenarios/{}.toml", scenario));
   return {.scenario = load_scenario(path, {scale}).value(), .limit = 10s};
 }
 
@@ -140,8 +141,7 @@ Figures judged(const Drain& drain) {
 }
 
 Drain quiet_drain() {
-  return {.scenario =
-              load_scenario(CARAVAN_SOURCE_DIR "/tests/outcomes/scenarios/quiet.toml").value()};
+  return {.scenario = load_scenario(project_file("tests/outcomes/scenarios/quiet.toml")).value()};
 }
 
 TEST(QuietGuests, CommitOverARoundTripOfASecond) {

@@ -5,6 +5,7 @@
 #include "outcomes/drain.h"
 #include "outcomes/range.h"
 #include "outcomes/verdict.h"
+#include "project.h"
 
 namespace caravan::sim {
 namespace {
@@ -12,8 +13,7 @@ namespace {
 // Any change shuffles the timing, so it tries several.
 double worst_wait_ms(double there_mbit) {
   Drain drain{
-      .scenario =
-          load_scenario(CARAVAN_SOURCE_DIR "/scenarios/lumenfield.toml", {1.0 / 2048}).value(),
+      .scenario = load_scenario(project_file("scenarios/lumenfield.toml"), {1.0 / 2048}).value(),
       .limit = 40s};
   for (GuestSet& set : drain.scenario.sets) set.count = 2;
   drain.options.set_mode(api::MigrationOptions::POSTCOPY);

@@ -5,13 +5,14 @@
 #include <filesystem>
 
 #include "base/units.h"
+#include "project.h"
 
 namespace caravan {
 namespace {
 
 using testing::HasSubstr;
 
-const std::string kFolder = CARAVAN_SOURCE_DIR "/scenarios";
+const std::string kFolder = project_file("scenarios");
 
 // Seven lines, so that whatever a test adds starts on line 8.
 const std::string kSmall = R"([[template]]

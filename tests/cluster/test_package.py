@@ -7,7 +7,7 @@ import shutil
 import signal
 
 import pytest
-from harness import Cli, Daemon, Etcd, GuestClient, Writers
+from harness import ROOT, Cli, Daemon, Etcd, GuestClient, Writers
 from harness import apply_herd, free_address, output_of, wait_until
 from harness.documents import commands_by_heading, dead_links
 from harness.package import UNIT, build_package, service_of
@@ -26,7 +26,8 @@ def unpacked(deb, tmp_path):
 
 def test_it_holds_what_it_should_and_passes_debians_checks(deb, unpacked):
     control = (unpacked / "DEBIAN/control").read_text()
-    version = re.search(r"^Version: (.*)", control, re.M)[1]
+    version, commits = re.search(r"^Version: (.*)\+(.*)", control, re.M).groups()
+    assert int(commits) == int(output_of("git", "-C", ROOT, "rev-list", "--count", "HEAD"))
     assert output_of(unpacked / "usr/bin/caravan", "--version") == f"caravan {version}\n"
     assert re.search(r"^Depends: .*libgrpc\+\+", control, re.M)
     assert (unpacked / "DEBIAN/conffiles").read_text().split() == [

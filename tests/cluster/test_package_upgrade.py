@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from harness.cli import ROOT
-from harness.package import RELEASED
+from harness.package import LAST_RELEASE
 
 PREINST = ROOT / "packaging/debian/caravan.preinst"
 
@@ -30,4 +30,4 @@ def test_it_refuses_vms_of_another_layout():
 @pytest.mark.parametrize("file", ["packaging/agent.toml", "packaging/operator.toml"])
 def test_a_released_file_of_settings_never_changes(file):
     """Even for a comment, dpkg would stop the upgrade to ask wherever the file was filled in."""
-    assert (ROOT / file).read_bytes() == (RELEASED / "../.." / file).read_bytes()
+    assert (ROOT / file).read_bytes() == (LAST_RELEASE / "../.." / file).read_bytes()

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from harness import BIN, ROOT, output_of, wait_until
 from harness.documents import commands_by_heading
-from harness.package import RELEASED
+from harness.package import FIRST_RELEASE, LAST_RELEASE
 from harness.systemd import SystemdMachine
 
 pytestmark = [
@@ -23,7 +23,8 @@ MEMBER = 'name = "one"\nlisten = "127.0.0.1:2379"\nmembers = "one=127.0.0.1:2380
 def packages(tmp_path_factory):
     folder = tmp_path_factory.mktemp("packages")
     output_of(ROOT / "packaging/build-deb", BIN, folder / "new")
-    output_of(RELEASED / "../../packaging/build-deb", RELEASED, folder / "released")
+    for name, release in {"first": FIRST_RELEASE, "last": LAST_RELEASE}.items():
+        output_of(release / "../../packaging/build-deb", release, folder / name)
     shutil.copy(BIN / "caravan", folder)
     yield folder
     shutil.rmtree(folder)
@@ -88,7 +89,7 @@ def test_vms_outlive_all_that_is_done_to_the_unit_and_the_package(machine):
 
 def test_an_upgrade_shelters_the_vms_of_the_release_and_strands_no_member(machine):
     # A stock Debian has no setting that answers dpkg's questions.
-    machine("rm -f /etc/dpkg/dpkg.cfg /etc/dpkg/dpkg.cfg.d/*; dpkg -i /srv/released/*.deb")
+    machine("rm -f /etc/dpkg/dpkg.cfg /etc/dpkg/dpkg.cfg.d/*; dpkg -i /srv/first/*.deb")
     machine("echo '# Ours.' >>/etc/caravan/operator.toml")
     url, certs = "https://127.0.0.1:2379", "/root/certs"
     machine(
@@ -111,11 +112,26 @@ def test_an_upgrade_shelters_the_vms_of_the_release_and_strands_no_member(machin
     )
 
 
-def test_a_member_runs_in_its_unit_and_keeps_the_package_from_being_removed(machine):
-    machine(INSTALL)
+def make_a_member(machine):
     files = "/root/certs/{ca.crt,ca.crl,etcd.crt,etcd.key}"
     machine(f"install -D -o etcd -m 600 -t /etc/caravan/etcd {files}")
     machine(f"echo '{MEMBER}' >>/etc/caravan/etcd.toml; systemctl enable --now caravan-etcd")
+
+
+def test_the_package_replaces_the_last_release_under_its_member_and_its_vms(machine):
+    machine("rm -f /etc/dpkg/dpkg.cfg /etc/dpkg/dpkg.cfg.d/*; dpkg -i /srv/last/*.deb")
+    make_a_member(machine)
+    make_a_host(machine)
+    serves = make_a_vm(machine, "old")
+    machine(INSTALL)
+    wait_for_agent(machine)
+    assert machine.caravan("host show a")["version"] == machine.caravan("--version")["version"]
+    assert serves() and make_a_vm(machine, "new")()
+
+
+def test_a_member_runs_in_its_unit_and_keeps_the_package_from_being_removed(machine):
+    machine(INSTALL)
+    make_a_member(machine)
     make_a_host(machine)
     assert "is a member of etcd" in machine.run(REMOVE).stderr
     assert make_a_vm(machine, "v")()

@@ -13,7 +13,7 @@ from harness import FAILED, Cli, Daemon, GuestClient, Members, Writers
 from harness import apply_herd, wait_until
 from harness.daemon import thread_states
 from harness.intruder import decoded
-from harness.package import RELEASED
+from harness.package import FIRST_RELEASE
 from harness.watched_members import etcd_of
 from test_client_order import ask, dial
 from test_forged_endings import drain_until, value_of
@@ -47,7 +47,7 @@ class ReleasedEtcd(Members):
     """It starts the bare members, whose folders and addresses the others take over."""
 
     def __init__(self, cluster):
-        old = Cli(program=RELEASED / "caravan")
+        old = Cli(program=FIRST_RELEASE / "caravan")
         shutil.rmtree(cluster.certs)
         old("certs", "init", cluster.certs)
         super().__init__(cluster)
@@ -69,11 +69,11 @@ class ReleasedEtcd(Members):
 @pytest.fixture
 def cluster(make_cluster):
     """Its command line and its hosts are those of the release."""
-    assert (RELEASED / "caravan").exists(), f"{RELEASED} lacks the release's programs"
+    assert (FIRST_RELEASE / "caravan").exists(), f"{FIRST_RELEASE} lacks the release's programs"
     cluster = make_cluster(make_etcd=ReleasedEtcd)
     settings = {"CARAVAN_ETCD": cluster.etcd.url, "CARAVAN_CERTS": cluster.certs}
     cluster.new_cli, cluster.cli = cluster.cli, Cli(
-        program=RELEASED.resolve() / "caravan", **settings
+        program=FIRST_RELEASE.resolve() / "caravan", **settings
     )
     wait_until(lambda: cluster.cli.run("host", "list", expect=None).returncode == 0, "etcd")
     return cluster

@@ -39,6 +39,11 @@ class Member(Daemon):
         command = self._cli.command(*serve, *self._place, *security, *flags)
         super().__init__(command, directory, self._cli.environment)
 
+    def use(self, cli):
+        """It next starts as that program."""
+        self.command[self.command.index(self._cli.command()[-1])] = cli.command()[-1]
+        self._cli = cli
+
     def start(self):
         self._log_start = len(self.log()) if self.log_path.exists() else 0
         super().start()

@@ -8,8 +8,10 @@ from .cli import BIN, ROOT
 from .daemon import output_of
 
 UNIT = "lib/systemd/system/caravan-agent.service"
-# The programs of release 0.1.0, which `./dev cluster` builds.
-RELEASED = Path(os.environ.get("CARAVAN_RELEASED_BIN", ROOT / "build-released/build/bin"))
+# A built checkout of each release, which `./dev cluster` makes.
+RELEASES = Path(os.environ.get("CARAVAN_RELEASES", ROOT / "build-releases"))
+FIRST_RELEASE = RELEASES / "0.1.0/build/bin"
+LAST_RELEASE = RELEASES / "0.2.0/build/bin"
 
 
 def build_package(folder):

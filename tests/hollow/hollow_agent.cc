@@ -43,11 +43,10 @@ Agent::Agent(const AgentOptions& options, Host host, Folder& disk, const TlsCont
              std::atomic<Instant>& due)
     : options_(options),
       host_(std::move(host)),
-      templates_(host_, disk),
       loop_(host_, std::make_unique<Alarm>(due)),
-      exchange_(host_, templates_, tls),
+      parts_(host_, migrations_, loop_, disk, tls),
       data_port_(tls) {
-  data_port_.open(migrations_, exchange_);
+  data_port_.open(migrations_, parts_.exchange);
 }
 
 void Agent::catch_up() {
@@ -55,14 +54,14 @@ void Agent::catch_up() {
   insist([&] { return registry.sync().status(); });
   insist([&] { return migrations_.recover(); });
   insist([&] { return reconciler_.reconcile(); });
-  insist([&] { return template_reports_.restore(); });
+  insist([&] { return parts_.template_reports.restore(); });
   const std::vector started = {
       event_of(host_.name(), {.action = "agent-started", .hosts = {host_.name()}})};
   insist([&] { return registry.record_events(started); });
   registry.expire_events().IgnoreError();
   registry.expire_migrations(unix_ms() - options_.history / 1ms, {}).IgnoreError();
   loop_.add({.fill = [this](calls::Sync& request) {
-    api::Host& figures = *request.mutable_figures() = describe_host(host_, templates_);
+    api::Host& figures = *request.mutable_figures() = describe_host(host_, parts_.templates);
     figures.clear_labels();
     // These guests are idle, but a real host's figures never stand still.
     figures.set_frames_peak(figures.frames_peak() + request.sequence() % 2);
@@ -79,7 +78,7 @@ void Agent::populate(uint32_t vms, uint32_t pages) {
       piece.mutable_header()->mutable_generated()->set_seed(1);
       return std::exchange(first, false);
     };
-    return templates_.create(read).status();
+    return parts_.templates.create(read).status();
   });
   for (uint32_t i = 0; i < vms; ++i) {
     api::CreateVmsRequest::Guest& guest = *request.add_guests();
@@ -124,7 +123,7 @@ void Agent::serve(const Fd& api_listener, const Fd& data_listener,
   });
   const OwnState state;
   Service service(options_, events, notices, uptime, memo, state);
-  service.open(host_, templates_, exchange_, migrations_, census);
+  service.open(parts_, census);
   const auto server =
       ApiServer::start(options_.listen, options_.security, service, Service::calls_for_viewers());
   expect(server.status());

@@ -5,6 +5,7 @@
 
 #include "agent/daemon/data_port.h"
 #include "agent/daemon/housekeeping.h"
+#include "agent/daemon/parts.h"
 #include "agent/daemon/service.h"
 #include "agent/templates/template_reports.h"
 #include "agent/vms/reconciler.h"
@@ -38,12 +39,10 @@ class Agent {
 
   const AgentOptions& options_;
   Host host_;
-  Templates templates_;
   SyncLoop loop_;
-  TemplateReports template_reports_{host_, templates_, loop_};
-  Reconciler reconciler_{host_, loop_};
   Migrations migrations_{host_, std::bind_front(&Agent::note_ending, this)};
-  TemplateExchange exchange_;
+  Parts parts_;
+  Reconciler reconciler_{host_, loop_};
   DataPort data_port_;
   RosterKeeper roster_;
   std::atomic<bool> well_ = false;  // Its last heartbeat was answered within its interval.

@@ -10,19 +10,18 @@
 #include "agent/daemon/cap.h"
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
-#include "agent/daemon/emptiness.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/log.h"
 #include "agent/daemon/memo_file.h"
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
+#include "agent/daemon/parts.h"
 #include "agent/daemon/port_ledger.h"
 #include "agent/daemon/ports.h"
 #include "agent/daemon/state_folder.h"
 #include "agent/daemon/uptime.h"
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/settlement.h"
-#include "agent/templates/template_reports.h"
 #include "agent/vms/reconciler.h"
 #include "agent/vms/unmade_vms.h"
 #include "base/process.h"
@@ -266,8 +265,7 @@ void take_no_more_vms(Host& host) {
   }
 }
 
-[[noreturn]] void live(Host& host, Templates& templates, TemplateExchange& exchange,
-                       Migrations& migrations, SyncLoop& loop, EventLog& events,
+[[noreturn]] void live(Host& host, Migrations& migrations, SyncLoop& loop, EventLog& events,
                        const Uptime& uptime, const sigset_t& endings) {
   {
     const Thread syncing(host.platform, "sync", [&] {
@@ -276,7 +274,7 @@ void take_no_more_vms(Host& host) {
     while (pause_unless_ended(endings, 1h)) continue;
     take_no_more_vms(host);
     while (!every_vm_has_a_process(host)) host.platform.sleep(kAliveInterval);
-    await_saved_templates(host, templates, exchange);
+    for (Part* const part : host.all_parts()) part->wind_up();
     loop.stop();
   }
   spdlog::info("stopping; the VMs run on");
@@ -305,10 +303,10 @@ void take_no_more_vms(Host& host) {
                         Orphans& orphans, EventLog& events, NoticeReader& notices,
                         const Uptime& uptime, const sigset_t& endings) {
   events.note({"agent-started", "version " CARAVAN_VERSION});
-  NativeFolder folder(options.state_dir / "templates");
-  Templates templates(host, folder);
   SyncLoop loop(host);
-  TemplateReports template_reports(host, templates, loop);
+  NativeFolder template_folder(options.state_dir / "templates");
+  Parts parts(host, migrations, loop, template_folder, ports.tls());
+  const Templates& templates = parts.templates;
   Reconciler reconciler(host, loop, [&](const std::string& what) {
     events.note({"vm-lost", what});
   });
@@ -343,15 +341,14 @@ void take_no_more_vms(Host& host) {
   // Nobody adopts the addresses that an earlier agent left redirecting.
   PortLedger port_ledger(options, host.registry, kRedirectFor + GuestPorts::kCooldown);
   guest_ports.open(std::bind_front(&PortLedger::hold, &port_ledger));
-  catch_up([&] { return template_reports.restore(); });  // No running guest waits for it.
+  // No running guest waits for these.
+  for (Part* const part : host.all_parts()) catch_up([&] { return part->recover(); });
 
   start_thread(
       [&] { keep_house(host, templates, migrations, guest_ports, events, loop, options.history); });
   uptime.note_running();
-  ports.open(host, templates, migrations, census);
-  host.platform.spawn("templates", [&] {
-    while (true) host.platform.sleep(templates.repair_files());
-  });
+  ports.open(parts, census);
+  for (Part* const part : host.all_parts()) part->start();
   keep_spare_threads(kThreadsOfAMigration);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
                format_frames(host.store().cap()));
@@ -368,7 +365,7 @@ void take_no_more_vms(Host& host) {
     guest_ports.doubt_ledger();
   }});
   loop.hasten();  // For the first figures.
-  live(host, templates, ports.exchange(), migrations, loop, events, uptime, endings);
+  live(host, migrations, loop, events, uptime, endings);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "agent/host/part.h"
 #include "agent/migrations/settlement.h"
 #include "agent/vms/quarantine.h"
 
@@ -78,6 +79,7 @@ api::Host describe_identity(const std::string& name, const Security& keyring) {
 api::Host describe_host(const Host& host) {
   api::Host description = describe_identity(host.name(), host.security);
   description.set_closed_because(message_of(host.check_able()));
+  for (const Part* const part : host.all_parts()) part->describe(description);
   const Locked locked(host.lock);
   const FrameStore& store = host.store();
   description.mutable_labels()->insert(host.labels.begin(), host.labels.end());
@@ -119,7 +121,7 @@ api::Host describe_host(const Host& host, const Templates& templates) {
 
 api::VmList describe_vms(const Host& host, const Migrations& migrations, const api::Names& names) {
   api::VmList list;
-  const Locked locked(host.lock);
+  Locked locked(host.lock);
   const auto add = [&](const std::string& name) REQUIRES(host_lock) {
     if (const auto vm = host.owned(name); vm.ok())
       *list.add_vms() = describe(host, migrations, **vm);
@@ -144,6 +146,8 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
   }
   if (names.names_size() == 1 && list.vms_size() == 1)
     *list.mutable_copy() = describe_copy(*host.hypervisor.find(names.names(0)));
+  locked.unlock();
+  for (const Part* const part : host.all_parts()) part->describe(names, list);
   return list;
 }
 

@@ -51,12 +51,10 @@ void Ports::open_for(Rivals& rivals) {
   start_thread([this] { data_port_->serve(data_listener_); });
 }
 
-void Ports::open(Host& host, Templates& templates, Migrations& migrations,
-                 Cached<api::Census>& census) {
-  TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
-  data_port_->open(migrations, exchange);
+void Ports::open(Parts& parts, Cached<api::Census>& census) {
+  data_port_->open(parts.migrations, parts.exchange);
   monitor_.open();
-  service_.open(host, templates, exchange, migrations, census);
+  service_.open(parts, census);
 }
 
 }  // namespace caravan

@@ -33,12 +33,11 @@ class Ports {
   Status listen();
   // From here on, it and these must last as long as the process.
   void open_for(Rivals& rivals);  // This comes first.
-  void open(Host& host, Templates& templates, Migrations& migrations, Cached<api::Census>& census);
+  void open(Parts& parts, Cached<api::Census>& census);
 
   Endpoint api_address() const { return api_->address(); }
   Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
   const TlsContext& tls() const { return tls_; }
-  TemplateExchange& exchange() { return *exchange_; }  // Once it is open.
   Monitor& monitor() { return monitor_; }
   OwnState& state() { return state_; }
 
@@ -49,7 +48,6 @@ class Ports {
   const AgentOptions& options_;
   const TlsContext& tls_;
   OwnState state_;
-  std::optional<TemplateExchange> exchange_;
   Service service_;
   std::unique_ptr<ApiServer> api_;
   Fd data_listener_;

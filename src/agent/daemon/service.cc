@@ -94,12 +94,12 @@ std::set<std::string> Service::calls_for_viewers() {
   return calls;
 }
 
-void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
-                   Migrations& migrations, Cached<api::Census>& census) {
-  host_ = &host;
-  templates_ = &templates;
-  exchange_ = &exchange;
-  migrations_ = &migrations;
+void Service::open(Parts& parts, Cached<api::Census>& census) {
+  parts_ = &parts;
+  host_ = &parts.host;
+  templates_ = &parts.templates;
+  exchange_ = &parts.exchange;
+  migrations_ = &parts.migrations;
   census_ = &census;
   open_ = true;
 }
@@ -243,7 +243,7 @@ grpc::Status Service::CheckEmpty(Context* context, const api::EmptinessCheck* re
     if (const Status alone = host_->check_alone(); !alone.ok())
       return Status(Code::kFailedPrecondition, alone.message());
     api::Emptiness answer = record_repairs(
-        context, [&] { return check_empty(*host_, *migrations_, *templates_, *exchange_); });
+        context, [&] { return check_empty(*host_, *migrations_); });
     if (answer.empty() && request->needs_cordon()) RETURN_IF_ERROR(check_lasting_cordon(*host_));
     return answer;
   });

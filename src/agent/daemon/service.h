@@ -9,7 +9,7 @@
 #include "agent/daemon/notice_reader.h"
 #include "agent/daemon/open_calls.h"
 #include "agent/daemon/own_state.h"
-#include "agent/daemon/template_exchange.h"
+#include "agent/daemon/parts.h"
 #include "agent/daemon/uptime.h"
 #include "agent/migrations/migrations.h"
 #include "agent/templates/templates.h"
@@ -37,8 +37,7 @@ class Service final : public api::Agent::Service {
   static std::set<std::string> calls_for_viewers();
 
   // The port is bound early, to learn its number. Calls wait until the agent has caught up.
-  void open(Host& host, Templates& templates, TemplateExchange& exchange, Migrations& migrations,
-            Cached<api::Census>& census);
+  void open(Parts& parts, Cached<api::Census>& census);
 
  private:
   using Context = grpc::ServerContext;
@@ -111,6 +110,7 @@ class Service final : public api::Agent::Service {
   PauseOrders pauses_;
   OrderNumbers orders_;
   mutable OpenCalls open_calls_{security_};
+  Parts* parts_ = nullptr;
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;
   TemplateExchange* exchange_ = nullptr;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "agent/host/folder.h"
 #include "agent/host/platform.h"
@@ -18,6 +19,7 @@
 
 namespace caravan {
 
+class Part;
 class Reconciler;
 
 // What every part of a running agent works with. It lasts as long as the process.
@@ -44,6 +46,7 @@ struct Host {
   uint32_t vms_lost GUARDED_BY(host_lock) = 0;       // etcd gives them to it, and it has no copy.
   std::set<uint64_t> ended GUARDED_BY(host_lock);    // Deleted VMs whose tombstones can go, by uid.
   Reconciler* reconciler = nullptr;                  // From before it takes commands.
+  std::vector<Part*> parts GUARDED_BY(host_lock);    // Likewise.
 
   FrameStore& frame_store = hypervisor.store();  // It has a lock of its own.
   std::unique_ptr<Workers> workers = std::make_unique<Workers>(platform, lock);
@@ -51,6 +54,10 @@ struct Host {
   const std::string& name() const { return self.host; }
   FrameStore& store() const { return frame_store; }
 
+  std::vector<Part*> all_parts() const EXCLUDES(host_lock) {
+    const Locked locked(lock);
+    return parts;
+  }
   void note_registry(bool answers) EXCLUDES(host_lock) {
     const Locked locked(lock);
     registry_away = !answers;

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "agent/daemon/template_exchange.h"
+#include "agent/daemon/template_keeper.h"
+#include "agent/host/sync_loop.h"
+#include "agent/migrations/migrations.h"
+#include "agent/templates/template_reports.h"
+
+namespace caravan {
+
+// The one list of what an agent is made of, once it has joined the fleet. A feature is a member
+// here that implements Part and is named in the constructor. Service passes its calls on to it.
+struct Parts {
+  // All must last as long as the process.
+  Parts(Host& host, Migrations& migrations, SyncLoop& loop, Folder& template_folder,
+        const TlsContext& tls)
+      : host(host),
+        migrations(migrations),
+        templates(host, template_folder),
+        template_reports(host, templates, loop),
+        exchange(host, templates, tls) {
+    const Locked locked(host.lock);
+    host.parts = {&template_keeper};
+  }
+
+  Host& host;
+  Migrations& migrations;
+  Templates templates;
+  TemplateReports template_reports;
+  TemplateExchange exchange;
+  TemplateKeeper template_keeper{host, templates, template_reports, exchange};
+};
+
+}  // namespace caravan

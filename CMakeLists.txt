@@ -20,6 +20,7 @@ foreach(folder
     hypervisor/process/abi hypervisor/simulated/scenario hypervisor/simulated/guest
     hypervisor/process
     registry
+    plan
     migration/protocol migration/transfer migration/policy migration/transport migration
     agent/web agent/host agent/daemon
     member

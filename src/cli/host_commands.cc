@@ -2,12 +2,12 @@
 
 #include <absl/strings/str_join.h>
 
+#include "base/release.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/views.h"
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
-#include "control/client/release.h"
 #include "control/client/retirement.h"
 #include "control/roll/cordon.h"
 

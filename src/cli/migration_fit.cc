@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "control/client/hosts.h"
-#include "control/placement/growth.h"
+#include "plan/growth.h"
 
 namespace caravan {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/release.h"
 #include "base/units.h"
 #include "cli/fleet_views.h"
 #include "cli/follow.h"
@@ -10,7 +11,6 @@
 #include "cli/migration_views.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
-#include "control/client/release.h"
 #include "control/placement/drain.h"
 #include "control/placement/remains.h"
 #include "control/roll/cordon.h"

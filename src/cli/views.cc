@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "cli/table.h"
 #include "control/client/hosts.h"
+#include "plan/growth.h"
 
 namespace caravan {
 namespace {

@@ -242,8 +242,8 @@ grpc::Status Service::CheckEmpty(Context* context, const api::EmptinessCheck* re
   return serve(context, reply, [&]() -> Result<api::Emptiness> {
     if (const Status alone = host_->check_alone(); !alone.ok())
       return Status(Code::kFailedPrecondition, alone.message());
-    api::Emptiness answer = record_repairs(
-        context, [&] { return check_empty(*host_, *migrations_); });
+    api::Emptiness answer =
+        record_repairs(context, [&] { return check_empty(*host_, *migrations_); });
     if (answer.empty() && request->needs_cordon()) RETURN_IF_ERROR(check_lasting_cordon(*host_));
     return answer;
   });

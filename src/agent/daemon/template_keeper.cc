@@ -58,8 +58,7 @@ void TemplateKeeper::wind_up() {
   for (Backoff pauses(1s, 10s);; host_.platform.sleep(pauses.next())) {
     const std::set<std::string> names = only_in_memory(templates_);
     if (names.empty()) return;
-    if (!saving)
-      saving.emplace(host_.platform, [this, names] { return templates_.check(names); });
+    if (!saving) saving.emplace(host_.platform, [this, names] { return templates_.check(names); });
     if (saving->result(kPatience)) saving.reset();
     if (had_vm && has_vm_at_rest(host_)) return;
     const api::TemplateList copies = templates_.list();

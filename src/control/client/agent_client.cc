@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "base/release.h"
 #include "base/units.h"
-#include "control/client/release.h"
 #include "control/client/unsettled.h"
 #include "registry/records/deletion.h"
 #include "registry/records/validation.h"

@@ -16,10 +16,6 @@ void set_state(api::Host& host, api::Host::State in_registry) {
                                                  : api::Host::CLOSED);
 }
 
-uint64_t bytes_beside(const api::Host& host, uint64_t frames) {
-  return host.memory_cap_bytes() - std::min(frames * kPageBytes, host.memory_cap_bytes());
-}
-
 // Adds what the registry says of a host to `figures`, which are empty if there are none.
 api::Host with_figures(const api::Host& known, api::Host figures) {
   figures.set_name(known.name());
@@ -86,15 +82,6 @@ Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter
 Result<api::Host> show_host(const Client& client, const std::string& name) {
   ASSIGN_OR_RETURN(const HostEntry entry, client.registry().host(name));
   return ask_agent(client, as_published(entry));
-}
-
-uint64_t free_bytes(const api::Host& host) {
-  return bytes_beside(host, host.frames_used() + host.frames_reserved());
-}
-
-uint64_t room_bytes(const api::Host& host) {
-  const uint64_t taken = host.frames_used() + host.frames_reserved();
-  return bytes_beside(host, taken - std::min(taken, host.frames_idle()));
 }
 
 }  // namespace caravan

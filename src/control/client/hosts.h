@@ -32,9 +32,4 @@ Result<std::vector<api::Host>> published_hosts(const Client& client);
 // The same host with its agent's figures of this moment, or UNREACHABLE.
 api::Host ask_agent(const Client& client, const api::Host& host);
 
-// What is neither used nor reserved.
-uint64_t free_bytes(const api::Host& host);
-// What admission would find: that, and the frames that would give way.
-uint64_t room_bytes(const api::Host& host);
-
 }  // namespace caravan

@@ -8,11 +8,11 @@
 #include "control/client/migrations.h"
 #include "control/client/sightings.h"
 #include "control/client/unsettled.h"
-#include "control/placement/layout.h"
 #include "control/placement/neighbours.h"
-#include "control/placement/placement.h"
 #include "control/placement/rule_store.h"
-#include "control/placement/split.h"
+#include "plan/layout.h"
+#include "plan/placement.h"
+#include "plan/split.h"
 
 namespace caravan {
 namespace {

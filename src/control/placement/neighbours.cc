@@ -4,8 +4,8 @@
 
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
-#include "control/placement/placement.h"
 #include "control/placement/site.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {

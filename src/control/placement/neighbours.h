@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "control/client/client.h"
-#include "control/placement/layout.h"
-#include "control/placement/rules.h"
-#include "control/placement/split.h"
+#include "plan/layout.h"
+#include "plan/rules.h"
+#include "plan/split.h"
 
 namespace caravan {
 

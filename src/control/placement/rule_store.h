@@ -9,8 +9,9 @@
 #include <vector>
 
 #include "control/client/client.h"
+#include "control/client/labels.h"
 #include "control/placement/lease.h"
-#include "control/placement/rules.h"
+#include "plan/rules.h"
 
 namespace caravan {
 

@@ -1,7 +1,7 @@
 #include "control/placement/site.h"
 
 #include "control/client/parallel.h"
-#include "control/placement/placement.h"
+#include "plan/placement.h"
 
 namespace caravan {
 

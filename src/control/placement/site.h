@@ -7,7 +7,7 @@
 
 #include "control/client/client.h"
 #include "control/client/hosts.h"
-#include "control/placement/layout.h"
+#include "plan/layout.h"
 
 namespace caravan {
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "control/placement/layout.h"
+#include "plan/layout.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {

@@ -7,9 +7,9 @@
 #include "control/client/hosts.h"
 #include "control/client/sightings.h"
 #include "control/client/vms.h"
-#include "control/placement/placement.h"
 #include "control/placement/rule_store.h"
 #include "control/placement/site.h"
+#include "plan/placement.h"
 #include "registry/records/validation.h"
 
 namespace caravan {

@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "base/ids.h"
-#include "control/placement/placement.h"
 #include "control/placement/rule_store.h"
 #include "control/placement/site.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {

@@ -6,12 +6,12 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "base/release.h"
 #include "control/client/hosts.h"
-#include "control/client/release.h"
-#include "control/placement/placement.h"
 #include "control/roll/cordon.h"
 #include "control/roll/schedule.h"
 #include "control/roll/window.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {

@@ -7,10 +7,10 @@
 #include <optional>
 #include <utility>
 
+#include "base/release.h"
 #include "base/units.h"
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
-#include "control/client/release.h"
 #include "control/client/templates.h"
 #include "control/placement/drain.h"
 #include "control/placement/polling.h"

@@ -9,10 +9,10 @@
 #include <utility>
 
 #include "control/client/hosts.h"
-#include "control/placement/placement.h"
 #include "control/placement/verdict.h"
 #include "control/roll/schedule.h"
 #include "control/roll/window.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {

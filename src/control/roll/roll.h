@@ -17,9 +17,10 @@
 #include <vector>
 
 #include "base/status.h"
-#include "control/placement/layout.h"
-#include "control/placement/rules.h"
+#include "control/client/labels.h"
 #include "control/roll/doubling.h"
+#include "plan/layout.h"
+#include "plan/rules.h"
 #include "proto/agent.pb.h"
 #include "proto/fleet.pb.h"
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/testing.h"
-#include "control/placement/testing.h"
+#include "plan/testing.h"
 
 namespace caravan {
 namespace {

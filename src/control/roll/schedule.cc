@@ -8,8 +8,8 @@
 
 #include "base/ids.h"
 #include "control/client/hosts.h"
-#include "control/placement/placement.h"
 #include "control/roll/cordon.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {

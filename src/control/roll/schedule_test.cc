@@ -4,8 +4,8 @@
 #include <random>
 
 #include "base/testing.h"
-#include "control/placement/testing.h"
 #include "control/roll/forecast.h"
+#include "plan/testing.h"
 
 namespace caravan {
 namespace {

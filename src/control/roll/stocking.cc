@@ -6,9 +6,9 @@
 #include "base/ids.h"
 #include "base/threads.h"
 #include "control/client/hosts.h"
-#include "control/placement/placement.h"
 #include "control/roll/forecast.h"
 #include "control/roll/schedule.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {

@@ -1,7 +1,7 @@
 #include "control/roll/stocking.h"
 
 #include "base/testing.h"
-#include "control/placement/testing.h"
+#include "plan/testing.h"
 
 namespace caravan {
 namespace {

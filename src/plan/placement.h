@@ -13,8 +13,8 @@
 #include <utility>
 #include <vector>
 
-#include "control/placement/growth.h"
-#include "control/placement/rules.h"
+#include "plan/growth.h"
+#include "plan/rules.h"
 #include "proto/agent.pb.h"
 #include "proto/fleet.pb.h"
 

@@ -1,13 +1,12 @@
-#include "control/placement/split.h"
+#include "plan/split.h"
 
 #include <algorithm>
 #include <optional>
 #include <span>
 
 #include "base/ids.h"
-#include "control/client/hosts.h"
-#include "control/placement/layout.h"
-#include "control/placement/placement.h"
+#include "plan/layout.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {

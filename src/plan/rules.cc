@@ -1,4 +1,4 @@
-#include "control/placement/rules.h"
+#include "plan/rules.h"
 
 #include <fmt/format.h>
 
@@ -7,11 +7,13 @@
 
 namespace caravan {
 
-Bindings bindings_of(const std::string& vm, const Labels& labels,
+Bindings bindings_of(const std::string& vm, const std::map<std::string, std::string>& labels,
                      const std::vector<api::Rule>& rules) {
   Bindings bindings;
   for (const api::Rule& rule : rules) {
-    if (!labels.empty() && has_labels(labels, {rule.selector().begin(), rule.selector().end()}))
+    const std::map<std::string, std::string> selector(rule.selector().begin(),
+                                                      rule.selector().end());
+    if (!labels.empty() && std::ranges::includes(labels, selector))
       bindings.push_back({vm, rule.name(), rule.kind()});
   }
   return bindings;

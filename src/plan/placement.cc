@@ -1,13 +1,12 @@
-#include "control/placement/placement.h"
+#include "plan/placement.h"
 
 #include <algorithm>
 #include <bit>
 
 #include "base/ids.h"
 #include "base/random.h"
+#include "base/release.h"
 #include "base/units.h"
-#include "control/client/hosts.h"
-#include "control/client/release.h"
 
 namespace caravan {
 namespace {

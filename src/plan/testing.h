@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
-#include "control/placement/placement.h"
+#include "plan/placement.h"
 #include "proto/model.pb.h"
 
 namespace caravan {

@@ -1,11 +1,11 @@
-#include "control/placement/layout.h"
+#include "plan/layout.h"
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 
 #include "base/ids.h"
-#include "control/placement/placement.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {

@@ -10,7 +10,6 @@
 #include <string>
 #include <vector>
 
-#include "control/client/labels.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {
@@ -23,7 +22,7 @@ struct Binding {
 };
 using Bindings = std::vector<Binding>;
 
-Bindings bindings_of(const std::string& vm, const Labels& labels,
+Bindings bindings_of(const std::string& vm, const std::map<std::string, std::string>& labels,
                      const std::vector<api::Rule>& rules);
 
 // Why the group may not leave its host. Empty if it may.

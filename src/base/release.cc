@@ -1,4 +1,4 @@
-#include "control/client/release.h"
+#include "base/release.h"
 
 #include <cstring>
 

@@ -1,11 +1,11 @@
-#include "control/placement/placement.h"
+#include "plan/placement.h"
 
 #include <random>
 #include <set>
 
 #include "base/testing.h"
-#include "control/placement/split.h"
-#include "control/placement/testing.h"
+#include "plan/split.h"
+#include "plan/testing.h"
 
 namespace caravan {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "control/placement/rules.h"
+#include "plan/rules.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {

@@ -1,18 +1,30 @@
-#include "control/placement/growth.h"
+#include "plan/growth.h"
 
 #include <algorithm>
 #include <cmath>
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "control/client/hosts.h"
 
 namespace caravan {
 namespace {
 
 uint64_t less(uint64_t amount, uint64_t taken) { return amount - std::min(amount, taken); }
 
+uint64_t bytes_beside(const api::Host& host, uint64_t frames) {
+  return host.memory_cap_bytes() - std::min(frames * kPageBytes, host.memory_cap_bytes());
+}
+
 }  // namespace
+
+uint64_t free_bytes(const api::Host& host) {
+  return bytes_beside(host, host.frames_used() + host.frames_reserved());
+}
+
+uint64_t room_bytes(const api::Host& host) {
+  const uint64_t taken = host.frames_used() + host.frames_reserved();
+  return bytes_beside(host, taken - std::min(taken, host.frames_idle()));
+}
 
 double Headroom::cover() const {
   if (spare_bytes >= growth_bytes) return 1;

@@ -11,6 +11,11 @@
 
 namespace caravan {
 
+// What is neither used nor reserved.
+uint64_t free_bytes(const api::Host& host);
+// What admission would find: that, and the frames that would give way.
+uint64_t room_bytes(const api::Host& host);
+
 // Much of what a VM shares is never written, so an operator is warned only if there is room for
 // less than this share of its growth. Choices go by all of it.
 inline constexpr double kExpectedGrowth = 1.0 / 3;

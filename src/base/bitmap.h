@@ -38,6 +38,9 @@ class Bitmap {
   bool empty() const { return count_ == 0; }
   bool contains(uint32_t n) const { return (words_[n / 64] & bit(n)) != 0; }
 
+  // A bit for each of the numbers from 64 times `index` on.
+  uint64_t word(uint32_t index) const { return words_[index]; }
+
   // These return whether the set changed.
   bool insert(uint32_t n) {
     if (contains(n)) return false;

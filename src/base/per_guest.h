@@ -7,6 +7,9 @@
 
 namespace caravan {
 
+// The guests of one migration. With the longest names, its record still fits one write to etcd.
+inline constexpr size_t kMaxMigrating = 4096;
+
 // Something for each guest of a group.
 template <typename T>
 class PerGuest : public std::vector<T> {

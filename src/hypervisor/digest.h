@@ -20,6 +20,12 @@ struct Digest {
     weighted_sum += term * raw(page);
   }
 
+  // For another set of pages.
+  void operator+=(const Digest& other) {
+    sum += other.sum;
+    weighted_sum += other.weighted_sum;
+  }
+
   // Whether this page alone accounts for the difference.
   bool differs_only_in(PageNumber page, const Digest& other) const {
     return sum != other.sum && weighted_sum - other.weighted_sum == (sum - other.sum) * raw(page);

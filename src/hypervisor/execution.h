@@ -66,7 +66,9 @@ class Execution {
   // served, and closes the connections of any that it does not redirect.
   virtual void set_lease(Instant until) = 0;
   // Its process exits at this instant. If the agent dies, nobody is left to put that off, so it
-  // exits within seconds, unless the instant is kNever or it has retired.
+  // exits within seconds, unless the instant is kNever or it has retired. To put it off by less
+  // than the grain may have no effect.
+  static constexpr Duration kExpiryGrain = 100ms;
   virtual void set_expiry(Instant at) = 0;
   // The throttle: it waits while GuestMemory::pages_dirtied has reached the limit, and signals when
   // it starts to. The limit of a guest that needs no lease lapses, unless it is set again in time.

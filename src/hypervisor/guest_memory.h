@@ -97,6 +97,9 @@ class GuestMemory {
   // Forgets pages, and returns the way to give them their bytes. They land write-protected.
   virtual Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
                                                       Reservation& reservation) = 0;
+  // In place of `install`, and before `map`: makes a page private in a frame that has its bytes
+  // already, and that no page maps. False if it keeps no private pages in frames.
+  virtual bool adopt(PageNumber /*page*/, FrameId /*frame*/) REQUIRES(frames_lock) { return false; }
   // Puts a page in a frame that others may map, if it is not in one already.
   virtual Result<FrameId> share(PageNumber page) = 0;
 

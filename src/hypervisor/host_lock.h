@@ -13,7 +13,7 @@ namespace caravan {
 //
 //   host_lock        its VMs, its state machines, and the plan of each migration
 //   a guest's lock   in an Audit, and then in a Receiver: what that knows of the guest's pages
-//   Receiver::presence_
+//   Receiver::presence_, or Fetcher::mutex_
 //   frames_lock      its frame store, and what each page maps (memory/frames_lock.h)
 //
 // The Hypervisor, a Source and a Destination take no lock for themselves. They are GUARDED_BY this

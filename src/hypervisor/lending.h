@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "hypervisor/digest.h"
+#include "hypervisor/lines.h"
 #include "hypervisor/memory/frame_store.h"
 #include "hypervisor/request_queue.h"
 
@@ -26,6 +27,8 @@ struct Checkpoint {
   };
 
   std::vector<PageNumber> written;  // In rising order.
+  // For each of those, at least the lines that have changed. Empty if the hypervisor cannot tell.
+  std::vector<Lines> lines;
   std::string state;
   // Empty if the hypervisor cannot see reads. Then only the audit finds damage, and that may be
   // after a client has seen it.

@@ -62,6 +62,11 @@ Status Destination::handle(Lane, const Message& message) {
   return ok();
 }
 
+Landed Destination::land_frames(const Message& message) {
+  Lander* const lander = lander_;
+  return lander != nullptr ? lander->land(message.header.frames(), message.payload) : Landed::kNo;
+}
+
 Status Destination::on_offer(const wire::Offer& offer) {
   Status valid = Receiver::validate(offer, host());
   if (valid.ok() && !offer.dry_run() && ticket_.refusal.empty() &&
@@ -75,6 +80,7 @@ Status Destination::on_offer(const wire::Offer& offer) {
   }
   table_entries_ = Receiver::table_entries(offer);
   importer_.emplace(*this, protocol_, offer);
+  lander_ = &importer_->lander();
   offered_at_ = now();
   wake(Duty::kWork);
   return ok();

@@ -70,6 +70,10 @@ class Destination final : public Participant, public Reclaimable {
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
+  Landed land_frames(const Message& message) override;
+  void hear_lander() override {
+    if (importer_) importer_->hear_lander();
+  }
   void on_tick(wire::Heartbeat& heartbeat) override;
   void on_new_link() override;
   void guest_signalled(Vm& vm) override;
@@ -112,7 +116,8 @@ class Destination final : public Participant, public Reclaimable {
 
   const Ticket ticket_;
   protocol::DestinationProtocol protocol_;
-  std::optional<Importer> importer_;  // From the offer on.
+  std::optional<Importer> importer_;       // From the offer on.
+  std::atomic<Lander*> lander_ = nullptr;  // The importer's.
   // These two are there from the admission on, and so for every order about a guest.
   std::optional<Borrower> borrower_;
   std::optional<Pulses> pulses_;

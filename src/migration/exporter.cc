@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "migration/policy/checkpoints.h"
+#include "migration/policy/wave_planner.h"
 
 namespace caravan {
 namespace {
@@ -29,17 +30,20 @@ bool rests(const Participant& source, const protocol::source_loan::State& loan) 
 }  // namespace
 
 Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol,
-                   const api::MigrationOptions& options, uint64_t audit_seed)
+                   const api::MigrationOptions& options, uint64_t audit_seed,
+                   policy::PlannerMaker make_planner)
     : source_(source),
       protocol_(protocol),
       audit_seed_(audit_seed),
+      copies_ahead_(options.mode() != api::MigrationOptions::POSTCOPY),
       sender_(source.host(), group_, !options.no_sharing()),
       guests_(group_.size()),
       gauge_(options.bandwidth_bits_per_s()),
       situation_{.guests = PerGuest<policy::GuestFigures>(group_.size())},
-      planner_(options.mode(), options.commit_each()) {}
+      planner_(make_planner(options.mode(), options.commit_each())) {}
 
 bool Exporter::survey_some() {
+  if (sender_.may_survey()) source_.wake(Duty::kWork);
   if (!sender_.surveyed()) return sender_.survey_some();
   send_offer();
   return true;
@@ -62,7 +66,7 @@ void Exporter::send_offer() {
       policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0) {
     const char* const why = group_.lendable() ? "the source has no frames to spare for a loan"
                                               : "these VMs cannot be lent";
-    if (const Status fits = planner_.check_stop(situation_, why); !fits.ok())
+    if (const Status fits = planner_->check_stop(situation_, why); !fits.ok())
       return source_.tell(protocol::GiveUp{message_of(fits), protocol::Conclusion::kRefused});
   }
   offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
@@ -88,6 +92,7 @@ Status Exporter::accept(const wire::Accept& accept) {
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
   const Instant now = source_.now();
   sender_.settle_up_to(heartbeat.stamps_settled());
+  if (in<SendingMaps>()) source_.wake(Duty::kSendBulk);  // More guests may have their tables.
   if (heartbeat.link_proven()) source_.prove_link();
   guests_slowed_ = heartbeat.tally().guests_slowed();
   return_gauge_.hear({.bytes = source_.bytes_received(),
@@ -148,10 +153,10 @@ void Exporter::harvest(policy::Staging staging) {
     if (throttle_) throttle_->charge(guest, fresh);
   }
   measure(staging);
-  recalls_ = planner_.review(situation_);
+  recalls_ = planner_->review(situation_);
   if (in<Probing>()) return end_dry_run_if_due();
   throttle(protocol_.state().facts.trouble || waiting_ ? std::nullopt
-                                                       : planner_.ration(situation_));
+                                                       : planner_->ration(situation_));
   send_stale();
 }
 
@@ -223,7 +228,7 @@ void Exporter::end_dry_run_if_due() {
 policy::Guests Exporter::due(bool may_hand_over) {
   if (!in<Copying>() || !linked()) return {};
   situation_.may_hand_over = may_hand_over;
-  policy::Guests due = planner_.due(situation_);
+  policy::Guests due = planner_->due(situation_);
   std::erase_if(due, [&](GuestIndex guest) {
     return rests(source_, protocol_.loan(guest)) ||
            !guests_[guest].brake.lets_go(*group_[guest], source_.now());
@@ -256,17 +261,36 @@ void Exporter::send_stale() {
 bool Exporter::produce(Lane lane, Message& message) {
   if (!linked()) return false;
   if (lane == Lane::kControl) return in<Copying>() && pack_fetched(message);
-  if (paused_) return false;
-  if (in<SendingMaps>()) return pack_map_or_shares(message);
+  if (paused_) return pack_queued(message);
+  if (in<SendingMaps>()) {
+    if (sender_.pack_map(message)) return true;
+    enqueue([&](size_t room) { return early_pages(room); });
+  }
   if (in<Probing>()) {
     message.fill_with_padding(bulk_pages());
     return true;
   }
   // With trouble only a round is left to settle, and that has all of its pages.
-  if (!in<Copying>() || protocol_.state().facts.trouble || head_start_due_) return false;
-  Sender::Batch batch(sender_, bulk_pages());
-  fill(batch, planner_.next_pages(situation_, bulk_pages()));
-  return pack(batch, message);
+  if (in<Copying>() && !protocol_.state().facts.trouble && !head_start_due_)
+    enqueue([&](size_t room) { return planner_->next_pages(situation_, room); });
+  return pack_queued(message);
+}
+
+void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
+  const size_t wanted = 1 + planner_->messages_ahead(gauge_.proven_pages_per_s());
+  const size_t messages = wanted - std::min(wanted, sender_.packer().queued());
+  if (messages == 0) return;
+  Sender::Batch batch(sender_, bulk_pages(), messages);
+  fill(batch, choose(bulk_pages() * messages));
+  batch.enqueue();
+  situation_.shares_left = sender_.shares_left();
+}
+
+bool Exporter::pack_queued(Message& message) {
+  const std::shared_ptr<Selection> selection = sender_.packer().take();
+  if (!selection) return false;
+  source_.host().environment().concurrently([&] { sender_.packer().pack(*selection, message); });
+  return true;
 }
 
 void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
@@ -286,19 +310,18 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
   }
 }
 
-bool Exporter::pack(Sender::Batch& batch, Message& message) {
-  situation_.shares_left = sender_.shares_left();
-  return batch.pack(message);
-}
-
-bool Exporter::pack_map_or_shares(Message& message) {
-  using enum policy::WhileMapping;
-  const auto turn = policy::while_mapping(++messages_while_mapping_, gauge_.pages_per_s());
-  if (turn == kOnlyMaps) return sender_.pack_map(message);
-  if ((turn == kMapsFirst || sender_.shares_left() == 0) && sender_.pack_map(message)) return true;
-  Sender::Batch batch(sender_, bulk_pages());
-  batch.add_shares();
-  return pack(batch, message) || sender_.pack_map(message);
+// What can land while the destination builds its tables and starts the guests.
+policy::PageSources Exporter::early_pages(size_t room) const {
+  policy::PageSources sources;
+  if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
+  sources.emplace_back(policy::Shares{});
+  const uint32_t mapped = copies_ahead_ ? sender_.guests_mapped() : 0;
+  for (uint32_t guest = 0; guest < mapped && room > 0; ++guest) {
+    const size_t pages = pages_left(GuestIndex{guest});
+    if (pages > 0) sources.emplace_back(policy::PrivatePages{GuestIndex{guest}, 0});
+    room -= std::min(room, pages);
+  }
+  return sources;
 }
 
 Status Exporter::fetch(const wire::Fetch& fetch) {
@@ -339,7 +362,8 @@ bool Exporter::pack_fetched(Message& message) {
     if (place_of(protocol_.loan(guest)) != policy::Place::kSettled) batch.add_share_at(guest, page);
     note_backlog(guest);
   }
-  return pack(batch, message);
+  situation_.shares_left = sender_.shares_left();
+  return batch.pack(message);
 }
 
 // It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.
@@ -351,12 +375,12 @@ std::string Exporter::obstacle() const {
   return fmt::format(
       "the link has lately carried {} a second there and {} back, with a round trip of {}, and {}",
       rate(sent_), rate(received_), format_duration(source_.latest_round_trip()),
-      planner_.obstacle(situation_));
+      planner_->obstacle(situation_));
 }
 
 void Exporter::describe(api::Migration& status) const {
-  status.set_mode(planner_.mode());
-  if (admitted()) status.set_strategy(planner_.strategy(situation_));
+  status.set_mode(planner_->mode());
+  if (admitted()) status.set_strategy(planner_->strategy(situation_));
   if (!in<Surveying>())
     status.set_footprint_bytes(sender_.footprint() * kPageBytes - status.linked_bytes());
   status.set_growth_bytes_per_s(static_cast<uint64_t>(offer_.splits_per_s() * kPageBytes));
@@ -369,7 +393,7 @@ void Exporter::describe(api::Migration& status) const {
   status.set_dirty_bytes_per_s(static_cast<uint64_t>(dirty_rate_.per_second() * kPageBytes));
   const bool copying = in<SendingMaps, Copying>();
   if (copying || (admitted() && source_.terms().dry_run))
-    status.set_seconds_left(to_seconds(planner_.time_left(situation_)));
+    status.set_seconds_left(to_seconds(planner_->time_left(situation_)));
   if (!copying) return;
   status.set_remaining_bytes(sender_.frames_left() * kPageBytes);
   status.set_vms_throttled(guests_throttled_ + guests_slowed_);

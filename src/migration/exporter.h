@@ -21,7 +21,8 @@ namespace caravan {
 class Exporter {
  public:
   Exporter(Participant& source, const protocol::SourceProtocol& protocol,
-           const api::MigrationOptions& options, uint64_t audit_seed);
+           const api::MigrationOptions& options, uint64_t audit_seed,
+           policy::PlannerMaker make_planner);
 
   // Surveys a guest with the lock released, or makes the offer after the last. Returns whether it
   // did.
@@ -30,6 +31,10 @@ class Exporter {
   Status accept(const wire::Accept& accept);
   bool admitted() const { return admitted_at_.has_value(); }
   bool produce(Lane lane, Message& message);
+  // Without the host's lock. If it is false, call `produce`.
+  bool produce_queued(Message& message) { return sender_.packer().pack_queued(message); }
+  // What was queued for the last link is lost with it.
+  void drop_queued() { sender_.packer().clear(); }
   Status fetch(const wire::Fetch& fetch);
   // `checkpoint_bytes` is all that has come back so far. It fails if the group is bound to outgrow
   // the destination.
@@ -57,7 +62,7 @@ class Exporter {
            2 * 8 * link_bytes_per_s() > static_cast<double>(bandwidth_bits_per_s());
   }
   void note_clients_outrun_link() { situation_.clients_outrun_link = true; }
-  bool lends() const { return planner_.lends(situation_); }
+  bool lends() const { return planner_->lends(situation_); }
   // Call it whenever the guest's loan has come to a new state.
   void follow(GuestIndex guest);
   // The guest has paused. Call `send_stale` before its handover is sent.
@@ -71,7 +76,7 @@ class Exporter {
   // While the commit waits for etcd, there is nothing to gain by slowing guests.
   void set_waiting(bool waiting) { waiting_ = waiting; }
   const Sender& sender() const { return sender_; }
-  policy::Guests waiting() const { return planner_.waiting(situation_); }
+  policy::Guests waiting() const { return planner_->waiting(situation_); }
   // Fills in its figures.
   void describe(api::Migration& status) const;
   uint32_t private_pages(GuestIndex guest) const { return guests_[guest].private_pages; }
@@ -109,14 +114,17 @@ class Exporter {
 
   size_t bulk_pages() const { return policy::bulk_pages(gauge_.proven_pages_per_s()); }
   void fill(Sender::Batch& batch, const policy::PageSources& sources);
-  bool pack(Sender::Batch& batch, Message& message);
   bool pack_fetched(Message& message);
-  bool pack_map_or_shares(Message& message);
+  // Tops the queue up from what `choose` gives for so many pages.
+  void enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose);
+  bool pack_queued(Message& message);
+  policy::PageSources early_pages(size_t room) const;
 
   Participant& source_;
   const protocol::SourceProtocol& protocol_;
   const Group& group_ = source_.group();
   const uint64_t audit_seed_;
+  const bool copies_ahead_;  // Before the handover.
 
   Sender sender_;
   PerGuest<Guest> guests_;
@@ -127,7 +135,7 @@ class Exporter {
   policy::Situation situation_;
   std::optional<Instant> watching_since_;
 
-  policy::Planner planner_;
+  const std::unique_ptr<policy::Planner> planner_;
   std::optional<policy::Throttle> throttle_;  // While there is a ration.
   uint32_t guests_throttled_ = 0;
   uint32_t guests_slowed_ = 0;  // On loan.
@@ -145,7 +153,6 @@ class Exporter {
   wire::Stale stale_;
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
   uint64_t shared_fetches_ = 0;
-  uint32_t messages_while_mapping_ = 0;
   uint64_t harvests_ = 0;
 };
 

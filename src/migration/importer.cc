@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "migration/policy/admission.h"
 #include "migration/policy/tuning.h"
+#include "migration/transfer/addresses.h"
 
 namespace caravan {
 
@@ -52,6 +53,7 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
 
 Status Importer::place_shares() {
   audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
+  if (!offer().commit_each()) audit_->put_shares_off();
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
     ASSIGN_OR_RETURN(more, receiver_->place_some());
   }
@@ -82,6 +84,8 @@ bool Importer::any_moved() const {
 void Importer::tick(wire::Heartbeat& heartbeat) {
   const Instant now = destination_.now();
   receive_rate_.sample(destination_.bytes_received(), now);
+  huge_pages_.set_rate(receive_rate_.per_second());
+  hear_lander();
   heartbeat.set_stamps_settled(stamps_.settled());
   heartbeat.set_audit_sweeps(audit_sweeps_);
   // With leave the guests stay, so it must not hold on to frames that a resident could use.
@@ -102,13 +106,15 @@ void Importer::hear(const wire::Heartbeat& heartbeat) {
 void Importer::describe(wire::Resumed& resumed) const {
   resumed.set_offered(true);
   stamps_.describe(resumed);
+  resumed.mutable_later_stamps()->Add(maps_.stamps().begin(), maps_.stamps().end());
   if (in<Receiving>()) *resumed.mutable_ready() = ready();
 }
 
 bool Importer::work() {
   if (in<Building>() && build_some()) return true;
-  if (in<Building, Receiving>() && huge_pages_.prepare_some()) {
+  if (in<Building, Receiving>() && huge_pages_.has_work()) {
     destination_.wake(Duty::kWork);
+    host_.environment().concurrently([&] { huge_pages_.prepare_some(); });
     return true;
   }
   if (in<Closed>()) return tidy_some();
@@ -118,8 +124,19 @@ bool Importer::work() {
 // Building.
 
 bool Importer::build_some() {
-  if (launches_begun_ < group_.size()) {
+  // Each new process must close the claims of the others that are being started, and the kernel
+  // takes time for that in proportion to the host's guests. See journal/crowd.md.
+  constexpr uint32_t kMostLaunching = 3;
+  if (maps_.has_work()) {
+    destination_.wake(Duty::kWork);
+    const std::vector<wire::Map> maps = maps_.take();
+    const Status installed = install_now(maps);
+    maps_.done(maps);
+    destination_.give_up_unless(installed);
+  } else if (launches_begun_ < group_.size() && launching_ < kMostLaunching) {
+    ++launching_;
     launch_next();
+    --launching_;
   } else if (receiver_->mapped() && receiver_->pins_shares()) {
     receiver_->unpin_some();
   } else {
@@ -145,12 +162,24 @@ void Importer::launch_next() {
 }
 
 Status Importer::install(const wire::Map& map) {
+  if (!maps_.add(map)) return install_now({&map, 1});
+  if (maps_.has_work()) destination_.wake(Duty::kWork);
+  return ok();
+}
+
+// The source sends a guest's own pages once the stamps of its maps have settled.
+Status Importer::install_now(std::span<const wire::Map> maps) {
   Status installed;
-  host_.environment().concurrently([&] { installed = receiver_->install(map); });
+  host_.environment().concurrently([&] {
+    for (const wire::Map& map : maps) {
+      if (installed.ok()) installed = receiver_->install(map);
+    }
+  });
   RETURN_IF_ERROR(explain(installed));
   if (receiver_->mapped()) destination_.wake(Duty::kWork);
   announce_if_built();
-  return note_landed(map.stamp());
+  for (const wire::Map& map : maps) RETURN_IF_ERROR(note_landed(map.stamp()));
+  return ok();
 }
 
 void Importer::announce_if_built() {
@@ -175,15 +204,33 @@ wire::Ready Importer::ready() const {
 // Filling.
 
 Status Importer::land(const wire::Frames& frames, const Payload& payload) {
-  Result<std::vector<FrameId>> filled;
+  lander_.set_open(true);
   RETURN_IF_ERROR(despite_pins([&] {
-    host_.environment().concurrently([&] { filled = receiver_->land(frames, payload); });
-    return filled.status();
+    Status landed;
+    host_.environment().concurrently(
+        [&] { landed = receiver_->land(frames, payload, &huge_pages_); });
+    return landed;
   }));
-  destination_.prove_link();
-  if (huge_pages_.follow(*filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
-  for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
+  serve_landed();
   return note_landed(frames.stamp());
+}
+
+void Importer::hear_lander() {
+  const auto [stamps, failure] = lander_.take_news();
+  if (failure) destination_.give_up_unless(explain({failure->first, failure->second}));
+  for (const uint32_t stamp : stamps) destination_.give_up_unless(note_landed(stamp));
+  landed_since_work_ += stamps.size();
+  if (!stamps.empty()) serve_landed();
+}
+
+void Importer::serve_landed() {
+  constexpr size_t kWorthASweep = 8;  // On a slower link the ticks are enough for the audit.
+  destination_.prove_link();
+  if (huge_pages_.has_work() || landed_since_work_ >= kWorthASweep) {
+    landed_since_work_ = 0;
+    destination_.wake(Duty::kWork);
+  }
+  for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
 }
 
 Status Importer::forget(const wire::Stale& stale) {
@@ -239,9 +286,11 @@ void Importer::serve_faults(GuestIndex guest) {
   if (!borrowed(guest)) return;
   Vm& vm = *group_[guest];
   bool outgrown = false;
+  bool overtaken = false;  // The page landed too soon for the Lander to see that it is awaited.
   vm.serve_faults([&](PageNumber page, Access access) {
     if (!vm.memory().present(page)) {
       fetcher_.wait(guest, page, destination_.now());
+      overtaken |= vm.memory().present(page);
       return false;
     }
     if (access == Access::kRead) return true;
@@ -250,6 +299,7 @@ void Importer::serve_faults(GuestIndex guest) {
     outgrown |= !receiver_->has_own_frame(guest, page);  // Or else it waits for a pin to go.
     return false;
   });
+  if (overtaken) serve_landed();
   if (fetcher_.has_requests()) destination_.wake(Duty::kSendControl);
   report_if_audited(guest);
   // During a round, the guest waits for a frame like any resident: the group is about to be one.
@@ -320,6 +370,7 @@ void Importer::report_if_audited(GuestIndex guest) {
 // The end.
 
 void Importer::close() {
+  lander_.set_open(false);
   if (templates_ != Templates::kArriving) return;
   reservation_.shrink_to(0);
   const auto stays = [](const auto& vm) { return vm->metadata().standing != Standing::kGone; };

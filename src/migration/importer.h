@@ -9,6 +9,8 @@
 #include "migration/transfer/addresses.h"
 #include "migration/transfer/audit.h"
 #include "migration/transfer/fetcher.h"
+#include "migration/transfer/lander.h"
+#include "migration/transfer/map_queue.h"
 #include "migration/transfer/receiver.h"
 #include "migration/transfer/stamps.h"
 
@@ -35,6 +37,10 @@ class Importer {
   Status install(const wire::Map& map);
   Status land(const wire::Frames& frames, const Payload& payload);
   Status forget(const wire::Stale& stale);
+  // Once `land` has taken one message, this takes the rest without the host's lock.
+  Lander& lander() { return lander_; }
+  // Acts on what that has landed.
+  void hear_lander();
   // The guest is about to run, or has been rolled back. After `finish` it is no longer this
   // migration's.
   void seal(GuestIndex guest, uint32_t loan);
@@ -84,9 +90,11 @@ class Importer {
   Status note_landed(uint32_t stamp);
   bool build_some();
   void launch_next();
+  Status install_now(std::span<const wire::Map> maps);
   void announce_if_built();
   wire::Ready ready() const;
   void serve_faults(GuestIndex guest);
+  void serve_landed();
   bool audit_some();
   void report_if_audited(GuestIndex guest);
   bool tidy_some();
@@ -102,12 +110,16 @@ class Importer {
   std::unique_ptr<Receiver> receiver_;
   std::unique_ptr<Audit> audit_;
   StampsLanded stamps_;
+  MapQueue maps_;
   Fetcher fetcher_{group_};
   HugePages huge_pages_{host_.store(), host_.environment()};
+  Lander lander_{host_.environment(), *receiver_, fetcher_, &huge_pages_};
   RateMeter receive_rate_{300ms};
 
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;
+  uint32_t launching_ = 0;        // Threads.
+  size_t landed_since_work_ = 0;  // Messages.
   uint64_t audit_sweeps_ = 0;
   Bitmap digests_sent_;
   std::set<GuestIndex> untried_;  // Sealed, and yet to show life.

@@ -16,12 +16,15 @@ Participant::~Participant() {
 
 bool Participant::produce(Lane lane, Message& message) {
   if (!link_up_) return false;
-  // Digests take turns with checkpoints, which replies wait for.
+  // Digests take turns with checkpoints, which replies wait for. A turn grows with their
+  // messages, or a crowd's audit would last for hundreds of those.
   constexpr size_t kTurnBytes = 2048;
-  if (lane == Lane::kBulk && !bulk_.empty() && digest_bytes_ >= kTurnBytes) {
+  if (lane == Lane::kBulk && !bulk_.empty() &&
+      digest_bytes_ >= std::max(kTurnBytes, checkpoints_turn_bytes_ / 8)) {
     digest_bytes_ = 0;
     message.clear();
     if (produce_more(lane, message)) {
+      checkpoints_turn_bytes_ = message.wire_bytes();
       bytes_sent_ += message.own_bytes();
       return true;
     }
@@ -37,6 +40,18 @@ bool Participant::produce(Lane lane, Message& message) {
   }
   bytes_sent_ += message.own_bytes();
   return true;
+}
+
+bool Participant::produce_queued(Message& message) {
+  if (!pack_queued(message)) return false;
+  bytes_sent_ += message.wire_bytes();
+  return true;
+}
+
+Landed Participant::land(const Message& message) {
+  const Landed landed = message.header.has_frames() ? land_frames(message) : Landed::kNo;
+  if (landed != Landed::kNo) bytes_received_ += message.wire_bytes();
+  return landed;
 }
 
 bool Participant::produce_brief(Message& message) {
@@ -172,6 +187,7 @@ void Participant::enlist(std::shared_ptr<Vm> vm) {
   vm->metadata().route = route_of(terms().source, terms().destination);
   vm->metadata().migration = id_;
   vm->metadata().attempt = 0;
+  indexes_[vm.get()] = static_cast<GuestIndex>(group_.size());
   group_.push_back(std::move(vm));
 }
 
@@ -179,10 +195,6 @@ void Participant::dismiss(Vm& vm) {
   if (vm.observer == this) vm.leave_migration();
 }
 
-GuestIndex Participant::index_of(const Vm& vm) const {
-  const auto found = std::ranges::find(group_, &vm, &std::shared_ptr<Vm>::get);
-  CHECK(found != group_.end());
-  return static_cast<GuestIndex>(found - group_.begin());
-}
+GuestIndex Participant::index_of(const Vm& vm) const { return indexes_.at(&vm); }
 
 }  // namespace caravan

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "hypervisor/hypervisor.h"
@@ -44,6 +46,11 @@ class Participant : public GuestObserver {
   // clients.
   bool produce_brief(Message& message);
   void consume(Lane lane, const Message& message);
+  // Most of a fast link's bulk goes by these two, which are called without the host's lock. If they
+  // do nothing, call `produce` or `consume`. If there is news, call `hear_lander`.
+  bool produce_queued(Message& message);
+  Landed land(const Message& message);
+  virtual void hear_lander() {}
   // Does a piece of background work, and returns whether there may be more.
   virtual bool work() = 0;
   void consume_part();  // Some more of a long message has come by the control lane.
@@ -111,6 +118,8 @@ class Participant : public GuestObserver {
   // What to send when no message is queued.
   virtual bool produce_more(Lane lane, Message& message) = 0;
   virtual bool produce_requests(Message&) { return false; }
+  virtual bool pack_queued(Message&) { return false; }
+  virtual Landed land_frames(const Message&) { return Landed::kNo; }
   virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
   virtual void on_new_link() {}
   virtual Duration longest_grant() const { return kLongestLease; }
@@ -162,6 +171,7 @@ class Participant : public GuestObserver {
   const protocol::Terms terms_;
   const Wake wake_;
   Group group_;
+  std::unordered_map<const Vm*, GuestIndex> indexes_;
   Instant heard_at_{};  // By the control lane.
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.
@@ -171,8 +181,9 @@ class Participant : public GuestObserver {
   std::deque<wire::Header> control_;
   std::deque<wire::Header> bulk_;
   size_t digest_bytes_ = 0;  // Since checkpoints last had a turn.
-  uint64_t bytes_sent_ = 0;
-  uint64_t bytes_received_ = 0;
+  size_t checkpoints_turn_bytes_ = 0;
+  std::atomic<uint64_t> bytes_sent_ = 0;
+  std::atomic<uint64_t> bytes_received_ = 0;
 };
 
 }  // namespace caravan

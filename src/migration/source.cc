@@ -36,7 +36,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
     : Participant(host, order.status.id(), terms_of(order, group, host.environment().now()),
                   std::move(wake)),
       protocol_(begin(group)),
-      exporter_(*this, protocol_, order.options, order.seed),
+      exporter_(*this, protocol_, order.options, order.seed, order.make_planner),
       lender_(*this, protocol_, order.seed),
       forwarder_(*this, protocol_),
       report_(*this, protocol_, exporter_, lender_, order.status) {

@@ -24,6 +24,7 @@ class Source final : public Participant {
     api::MigrationOptions options;
     uint64_t seed = 0;
     uint64_t destination_incarnation = 0;
+    policy::PlannerMaker make_planner = policy::make_wave_planner;
   };
 
   Source(Hypervisor& host, const Order& order, const Group& group, Wake wake);
@@ -68,9 +69,13 @@ class Source final : public Participant {
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
+  bool pack_queued(Message& message) override { return exporter_.produce_queued(message); }
   void on_tick(wire::Heartbeat& heartbeat) override;
   // Its dial may have been under way since before the wait for a link ended.
-  void on_new_link() override { link_up_ = protocol_.suspended() || seeks_last_replies(); }
+  void on_new_link() override {
+    link_up_ = protocol_.suspended() || seeks_last_replies();
+    exporter_.drop_queued();
+  }
   bool produce_requests(Message& message) override { return forwarder_.pack(message); }
   Duration longest_grant() const override { return forwarder_.longest_grant(); }
   void guest_signalled(Vm& vm) override;

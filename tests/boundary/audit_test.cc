@@ -24,6 +24,7 @@ class AuditTest : public testing::Test, public Environment {
   void unlocked(absl::FunctionRef<void()> work) override { work(); }
   void yield() override {}
   void preemptible(absl::FunctionRef<void()> work) override {
+    ++batches_hashed;
     if (meanwhile) std::exchange(meanwhile, nullptr)();
     work();
   }
@@ -79,6 +80,7 @@ class AuditTest : public testing::Test, public Environment {
 
   Instant time{1h};
   std::function<void()> meanwhile;  // It runs while the next batch is pinned.
+  uint32_t batches_hashed = 0;
   uint64_t writes = 0;
   HeapBackend backend{64};
   Hypervisor host{*this, FrameStore::create(2 * kPages).value(), backend};
@@ -87,6 +89,30 @@ class AuditTest : public testing::Test, public Environment {
   PerGuest<wire::Digests> expected = PerGuest<wire::Digests>(kGuests);
   std::optional<Audit> audit;
 };
+
+TEST_F(AuditTest, ForksThatGoInTurnsDoNotEachHashWhatTheyShare) {
+  audit->put_shares_off();
+  uint32_t for_one = 0;
+  for (const GuestIndex guest : group.indexes()) {
+    hand_over(guest);
+    sweep();
+    if (guest == kFirst) for_one = batches_hashed;
+  }
+  for (const GuestIndex guest : group.indexes()) EXPECT_TRUE(passes(guest));
+  EXPECT_LT(batches_hashed, 3 * for_one);
+}
+
+TEST_F(AuditTest, SharedFramesDoNotWaitForAHandoverThatNeverComes) {
+  audit->put_shares_off();
+  for (const GuestIndex guest : {kFirst, kSecond}) {
+    hand_over(guest);
+    sweep();
+  }
+  EXPECT_FALSE(audit->complete(kSecond));
+  time += 2s;
+  sweep();
+  EXPECT_TRUE(passes(kSecond));
+}
 
 TEST_F(AuditTest, AHashFromBeforeAHandoverDoesNotServeIt) {
   hand_over(kFirst);

@@ -82,7 +82,7 @@ class TransferTest : public testing::Test, public Environment {
     const wire::Header& header = message.header;
     if (header.has_map()) return note(receiver->install(header.map()), header.map().stamp());
     if (header.has_stale()) return note(receiver->forget(header.stale()), header.stale().stamp());
-    note(receiver->land(header.frames(), message.payload).status(), header.frames().stamp());
+    note(receiver->land(header.frames(), message.payload), header.frames().stamp());
   }
   void note(const Status& landing, uint32_t stamp) {
     ASSERT_TRUE(landing.ok() && landed.insert(stamp)) << landing;

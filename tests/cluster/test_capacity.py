@@ -241,13 +241,14 @@ def test_a_shared_frame_is_one_real_frame_and_goes_back_to_the_system(cluster, w
 
 
 @pytest.mark.xdist_group("large")  # Side by side, these would use up the machine's process ids.
-def test_a_group_of_a_thousand_commits(cluster, way):
+def test_a_group_of_over_a_thousand_commits(cluster, way):
     cluster.add_hosts("a", "b")
     tiny = {"size": "256KiB", "private_fraction": 0.1, "writes_per_s": 1, "reads_per_s": 0}
-    names = apply_herd(cluster, count=1000, **tiny)
+    names = apply_herd(cluster, count=1001, **tiny)
     status = cluster.cli("drain", "a", "--to", "b", *way)
-    assert (len(status["vms"]), status["pages_verified"]) == (1000, 1000 * 64)
+    assert (len(status["vms"]), status["pages_verified"]) == (1001, 1001 * 64)
     assert cluster.placement() == {("b", "running")} and list(cluster.vms()) == names
+    cluster.cli("vm", "delete", names[0])  # One command deletes at most a thousand.
     cluster.assert_no_leaks()
 
 

@@ -12,6 +12,7 @@
 #include "base/process.h"
 #include "base/units.h"
 #include "hypervisor/simulated/scenario/step_clock.h"
+#include "outcomes/costs.h"
 #include "sim/client.h"
 #include "sim/commands.h"
 
@@ -83,6 +84,7 @@ class Trial {
   Wire& back_ = world_.network.wire(destination_.name(), source_.name());
   std::deque<Guest> guests_;
   Names staying_;
+  std::optional<Costs> costs_;
   Figures figures_;
   bool over_ = false;
 };
@@ -232,6 +234,7 @@ Result<Figures> Trial::run() {
   world_.scheduler.spawn([this] { follow_weather(); });
   ASSIGN_OR_RETURN(const Move* const move,
                    migrate(source_, destination_, staying_, drain_.options, /*drain=*/true));
+  costs_.emplace(source_, destination_, *move);
   follow(*move);
   figures_.ended = move->ending.has_value();
   figures_.work_kept = least_work_kept(world_.scheduler.now() - began);

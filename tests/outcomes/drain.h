@@ -3,8 +3,9 @@
 // Runs one drain in simulated time, and gives the figures that `caravan bench` gives for a real
 // one. Agents and guests are the real code, and the oracle watches as it does any seed.
 //
-// Computing takes no time here, and of TCP there are only its queues: no loss, no slow start, no
-// window. So these figures judge the policy, and say nothing of the transport or of speed.
+// Computing takes only the time that costs.h charges for each guest, and of TCP there are only its
+// queues: no loss, no slow start, no window. So these figures judge the policy, and say nothing of
+// the transport.
 
 #include <cstdint>
 #include <optional>

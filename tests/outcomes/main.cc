@@ -111,11 +111,11 @@ Status run_one(const Drain& drain) {
 
 Status run_range(const Flags& flags) {
   if (flags.mode.empty() && !flags.trace) {
-    const Survey survey = survey_range(flags.seed, flags.draws, flags.jobs);
+    const Survey survey = survey_range(draw_any, flags.seed, flags.draws, flags.jobs);
     fmt::print("{}", survey.to_string());
     return survey.failures.empty() ? ok() : error(Code::kInternal, "some draws failed");
   }
-  ASSIGN_OR_RETURN(Draw draw, draw_drain(flags.seed));
+  ASSIGN_OR_RETURN(Draw draw, draw_any(flags.seed));
   ASSIGN_OR_RETURN(const auto mode, parse_mode(flags.mode));
   draw.drain.options.set_mode(mode);
   draw.drain.trace = flags.trace;

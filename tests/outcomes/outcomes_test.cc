@@ -113,11 +113,20 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Default, testing::Range<uint64_t>(1, 9));
 class Range : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(Range, EveryModeKeepsEveryPromise) {
-  const Survey survey = survey_range(GetParam(), 1, 1);
+  const Survey survey = survey_range(draw_drain, GetParam(), 1, 1);
   EXPECT_TRUE(survey.failures.empty()) << survey.to_string();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Range, testing::Range<uint64_t>(1, 31));
+
+class Crowd : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(Crowd, EveryModeKeepsEveryPromise) {
+  const Survey survey = survey_range(draw_crowd, GetParam(), 1, 1);
+  EXPECT_TRUE(survey.failures.empty()) << survey.to_string();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Crowd, testing::Values(2, 4));
 
 // Post-copies with a queue on one way or the other, in which the report was once far out.
 class ReportedStall : public testing::TestWithParam<uint64_t> {};

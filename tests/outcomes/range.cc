@@ -20,6 +20,8 @@ using Options = api::MigrationOptions;
 
 constexpr double kLeastMbit = 1;
 constexpr double kMostMbit = 25'000;
+constexpr double kFastestMbit = 100'000;
+constexpr double kMostWritesOfAFork = 200;  // A second, on average.
 constexpr double kPagesPerMbit = 1e6 / 8 / kPageBytes;
 
 // What one drain may cost, roughly.
@@ -104,6 +106,34 @@ std::string draw_guests(Dice& dice, const Outline& outline, double writes_per_s)
   return text;
 }
 
+// One parent, and three sets of forks. The last has a twentieth of them.
+std::string draw_forks(Dice& dice, const Outline& outline, double writes_per_s) {
+  const double private_pages = outline.pages / outline.guests;
+  const double pages = std::max(2.0 * kClientPages, private_pages / dice.real(0.05, 0.3));
+  std::string text = fmt::format(
+      "[[template]]\nname = 'base'\nsize = '{}KiB'\n"
+      "[[guests]]\nname = 'g0'\ntemplate = 'base'\ncount = 1\n"
+      "writes_per_s = 10\nreads_per_s = 10\n",
+      4 * static_cast<uint64_t>(pages));
+  const uint32_t busy = outline.guests / 20;
+  const uint32_t first = dice.between(1, outline.guests - busy - 2);
+  const double of_busy = dice.real(0.05, 0.95);
+  const std::pair<uint32_t, double> sets[] = {
+      {first, 0.2 * (1 - of_busy)},
+      {outline.guests - busy - first - 1, 0.8 * (1 - of_busy)},
+      {busy, of_busy}};
+  for (uint32_t set = 0; const auto& [count, share] : sets) {
+    const uint32_t parent = dice.between(0, set++);
+    const int write_bytes = dice.one_of({64, 512, 4096});
+    const double zipf = dice.one_of({0.3, 0.99});
+    text += fmt::format(
+        "[[guests]]\nname = 'g{}'\nclone_of = 'g{}-0'\ncount = {}\nprivate_fraction = {:.3f}\n"
+        "writes_per_s = {:.3f}\nwrite_bytes = {}\nreads_per_s = 2\nzipf = {}\n",
+        set, parent, count, private_pages / pages, share * writes_per_s / count, write_bytes, zipf);
+  }
+  return text;
+}
+
 void draw_hosts(Dice& dice, const Outline& outline, Drain& drain) {
   if (dice.chance(0.1)) {
     // The templates and the private pages fit, and some of the growth.
@@ -145,8 +175,8 @@ struct Finding {
   std::bitset<32> complaints;  // By kind.
 };
 
-Finding try_every_mode(uint64_t seed) {
-  Draw draw = draw_drain(seed).value();
+Finding try_every_mode(Drawer drawer, uint64_t seed) {
+  Draw draw = drawer(seed).value();
   Finding finding{inside_target(draw.drain)};
   std::string line = fmt::format("seed {}: {}", seed, draw.conditions);
   std::string details;
@@ -206,7 +236,30 @@ Result<Draw> draw_drain(uint64_t seed) {
   return draw;
 }
 
-Survey survey_range(uint64_t first_seed, uint64_t draws, unsigned jobs) {
+Result<Draw> draw_crowd(uint64_t seed) {
+  Dice dice(seed);
+  const Outline outline{static_cast<uint32_t>(dice.scale(50, 1001)), dice.scale(100, kFastestMbit),
+                        dice.scale(50us, 50ms), kMostPages * dice.real(1, 2)};
+  const double link_pages = outline.mbit * kPagesPerMbit;
+  const double writes_per_s =
+      std::min(dice.scale(0.003, 3) * link_pages, kMostWritesOfAFork * outline.guests);
+  const double seconds = outline.likely_seconds() + to_seconds(outline.guests * 1ms);
+  Draw draw{{.weather = {{outline.mbit, outline.mbit}, outline.round_trip},
+             .clients = {std::max(from_seconds(outline.guests * seconds / kMostRequests),
+                                  dice.scale(20ms, 1s)),
+                         1},
+             .seed = seed,
+             .warm_up = 100ms},
+            draw_forks(dice, outline, writes_per_s)};
+  ASSIGN_OR_RETURN(draw.drain.scenario, parse_scenario(draw.scenario, {1, seed}));
+  draw.drain.options.set_commit_each(dice.chance(0.2));
+  draw.conditions = "forks: " + describe(draw.drain, outline, writes_per_s / link_pages);
+  return draw;
+}
+
+Result<Draw> draw_any(uint64_t seed) { return seed % 3 == 0 ? draw_crowd(seed) : draw_drain(seed); }
+
+Survey survey_range(Drawer drawer, uint64_t first_seed, uint64_t draws, unsigned jobs) {
   using Counter = std::atomic<uint64_t>;
   const SharedFile shared =
       SharedFile::map(
@@ -222,7 +275,7 @@ Survey survey_range(uint64_t first_seed, uint64_t draws, unsigned jobs) {
     CHECK(worker >= 0);
     if (worker > 0) continue;
     for (uint64_t next = taken++; next < draws; next = taken++)
-      findings[next] = try_every_mode(first_seed + next);
+      findings[next] = try_every_mode(drawer, first_seed + next);
     std::_Exit(0);
   }
   for (const pid_t worker : workers) CHECK(wait_for_exit(worker) == 0);

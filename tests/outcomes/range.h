@@ -20,6 +20,12 @@ struct Draw {
 
 // Guests are as small as it takes to keep a draw to a second or so of processor time.
 Result<Draw> draw_drain(uint64_t seed);
+// Many forks, some of them nested, of which a few do most of the writing. The link is inside the
+// target, up to its fastest.
+Result<Draw> draw_crowd(uint64_t seed);
+// A crowd for every third seed.
+Result<Draw> draw_any(uint64_t seed);
+using Drawer = Result<Draw> (*)(uint64_t seed);
 
 struct Survey {
   std::string to_string() const;
@@ -30,6 +36,6 @@ struct Survey {
 };
 
 // It prints a line for each draw, and one for each complaint.
-Survey survey_range(uint64_t first_seed, uint64_t draws, unsigned jobs);
+Survey survey_range(Drawer drawer, uint64_t first_seed, uint64_t draws, unsigned jobs);
 
 }  // namespace caravan::sim

@@ -9,12 +9,6 @@ caravan_library(sim USES caravan::host caravan::process caravan::guest Boost::co
 target_include_directories(caravan_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_options(caravan_sim INTERFACE
   LINKER:--wrap=_ZN7caravan10FrameStore7releaseENS_7FrameIdE)  # See table_watch.h.
-target_link_options(caravan_sim INTERFACE  # See random_planner.h.
-  LINKER:--wrap=_ZN7caravan6policy7Planner6reviewERKNS0_9SituationE
-  LINKER:--wrap=_ZN7caravan6policy7Planner3dueERKNS0_9SituationE
-  LINKER:--wrap=_ZNK7caravan6policy7Planner5lendsERKNS0_9SituationE
-  LINKER:--wrap=_ZNK7caravan6policy7Planner6rationERKNS0_9SituationE
-  LINKER:--wrap=_ZN7caravan6policy7Planner10next_pagesERKNS0_9SituationEm)
 
 add_executable(simulate main.cc)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)

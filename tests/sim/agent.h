@@ -9,6 +9,7 @@
 #include "agent/templates/templates.h"
 #include "hypervisor/process/backend.h"
 #include "sim/copy.h"
+#include "sim/random_planner.h"
 #include "sim/scheduler.h"
 
 namespace caravan::sim {
@@ -56,6 +57,7 @@ class Agent final : Platform, HostLock, ProcessBackend {
   std::unique_ptr<Wakeup> make_wakeup() override;
   void sleep(Duration duration) override { scheduler_.sleep(duration); }
   unsigned processors() const override { return 8; }
+  policy::PlannerMaker planner_maker() const override { return make_planner; }
   uint64_t fresh_seed() override { return scheduler_.dice().bits(); }
   Result<std::shared_ptr<Carrier>> dial(const Peer& peer, const wire::Hello& hello,
                                         size_t bulk_streams) override;

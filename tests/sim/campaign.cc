@@ -113,6 +113,7 @@ struct Report {
     plant_random_planner(world.dice);
     world.settles_within = 24h;  // It may take a minute for each page. Standstill sees to that.
   }
+  make_planners_eager(seed % 3 == 0);
   play_story(world);
   report.digest = world.scheduler.digest();
   report.paths = fmt::format("{}", fmt::join(world.chronicle.paths(), "\n"));

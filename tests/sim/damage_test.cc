@@ -101,6 +101,24 @@ TEST_F(Damage, DoesNotGoBackWithAPageThatFaultedAndIsYetToBeWritten) {
   expect_whole_at_home(vms[0]);
 }
 
+TEST_F(Damage, IsNoticedInALineThatDoesNotGoBack) {
+  lend_unaudited({vms[0]});
+  ASSERT_TRUE(write(vms[0], kPage));
+  EXPECT_EQ(count([](const Crossing& crossing) {
+              const auto& all = crossing.header.checkpoints().checkpoints();
+              return all.size() == 1 && std::ranges::count(all[0].lines(), 1) == 1;
+            }),
+            1);
+
+  destination.holds_thread = [](std::string_view thread, Gap) {
+    return thread == "work" || thread == "bulk-out";
+  };
+  expect_withheld(&Client::write, vms[0], 20ms);
+  flip(vms[0], destination);
+  expect_abort_naming(vms[0]);
+  expect_whole_at_home(vms[0]);
+}
+
 TEST_F(Damage, IsNotLeftOnTheSourceByAnAbortThatComesBeforeTheAuditsVerdict) {
   lend_unaudited({vms[0]});
   flip(vms[0], destination);

@@ -2,13 +2,12 @@
 
 #include <optional>
 
-#include "migration/policy/planner.h"
+#include "migration/policy/wave_planner.h"
 
 namespace caravan::sim {
 
 using policy::Guests;
 using policy::PageSources;
-using policy::Planner;
 using policy::Situation;
 
 namespace {
@@ -38,58 +37,65 @@ struct Whims {
 };
 
 std::optional<Whims> whims;
+bool eager = false;
 
-bool on_a_whim(Habit Whims::*question) {
-  return whims && whims->dice.chance(((*whims).*question).whim);
-}
+bool on_a_whim(Habit Whims::*question) { return whims->dice.chance(((*whims).*question).whim); }
+
+class EagerPlanner final : public policy::WavePlanner {
+ public:
+  using WavePlanner::WavePlanner;
+  size_t messages_ahead(double) const override { return 4; }
+};
+
+class RandomPlanner final : public policy::WavePlanner {
+ public:
+  using WavePlanner::WavePlanner;
+
+  Guests review(const Situation& now) override {
+    const Guests real = WavePlanner::review(now);
+    return on_a_whim(&Whims::recalls) ? whims->some(now, whims->recalls) : real;
+  }
+
+  Guests due(const Situation& now) override {
+    const Guests real = WavePlanner::due(now);
+    return on_a_whim(&Whims::due) ? whims->some(now, whims->due) : real;
+  }
+
+  bool lends(const Situation& now) const override {
+    if (!on_a_whim(&Whims::lends)) return WavePlanner::lends(now);
+    // A loan without frames would only end the migration at once.
+    return now.staging != policy::Staging::kNone && whims->dice.chance(whims->lends.yes);
+  }
+
+  std::optional<double> ration(const Situation& now) const override {
+    if (!on_a_whim(&Whims::rations)) return WavePlanner::ration(now);
+    if (!whims->dice.chance(whims->rations.yes)) return std::nullopt;
+    return whims->most_ration * whims->dice.real(0, 1);
+  }
+
+  size_t messages_ahead(double) const override { return on_a_whim(&Whims::sends) ? 3 : 0; }
+
+  PageSources next_pages(const Situation& now, size_t room) override {
+    if (!on_a_whim(&Whims::sends)) return WavePlanner::next_pages(now, room);
+    PageSources sources;
+    for (const GuestIndex guest : whims->some(now, whims->sends))
+      sources.emplace_back(
+          policy::PrivatePages{guest, static_cast<int>(whims->dice.between(0, kHeats - 1))});
+    if (whims->dice.chance(whims->sends.yes)) sources.emplace_back(policy::Shares{});
+    return sources;
+  }
+};
 
 }  // namespace
 
 void plant_random_planner(Dice& dice) { whims.emplace(Whims{dice}); }
 
-// CMakeLists.txt has the same names.
-#define PLANT(Answer, name, symbol, ...)                           \
-  Answer real_##name(Planner*, __VA_ARGS__) asm("__real_" symbol); \
-  Answer name(Planner*, __VA_ARGS__) asm("__wrap_" symbol)
-
-PLANT(Guests, review, "_ZN7caravan6policy7Planner6reviewERKNS0_9SituationE", const Situation&);
-PLANT(Guests, due, "_ZN7caravan6policy7Planner3dueERKNS0_9SituationE", const Situation&);
-PLANT(bool, lends, "_ZNK7caravan6policy7Planner5lendsERKNS0_9SituationE", const Situation&);
-PLANT(std::optional<double>, ration, "_ZNK7caravan6policy7Planner6rationERKNS0_9SituationE",
-      const Situation&);
-PLANT(PageSources, next_pages, "_ZN7caravan6policy7Planner10next_pagesERKNS0_9SituationEm",
-      const Situation&, size_t);
-
-Guests review(Planner* planner, const Situation& now) {
-  const Guests real = real_review(planner, now);
-  return on_a_whim(&Whims::recalls) ? whims->some(now, whims->recalls) : real;
+std::unique_ptr<policy::Planner> make_planner(policy::Mode mode, bool commit_each) {
+  if (!whims && eager) return std::make_unique<EagerPlanner>(mode, commit_each);
+  if (!whims) return policy::make_wave_planner(mode, commit_each);
+  return std::make_unique<RandomPlanner>(mode, commit_each);
 }
 
-Guests due(Planner* planner, const Situation& now) {
-  const Guests real = real_due(planner, now);
-  return on_a_whim(&Whims::due) ? whims->some(now, whims->due) : real;
-}
-
-bool lends(Planner* planner, const Situation& now) {
-  if (!on_a_whim(&Whims::lends)) return real_lends(planner, now);
-  // A loan without frames would only end the migration at once.
-  return now.staging != policy::Staging::kNone && whims->dice.chance(whims->lends.yes);
-}
-
-std::optional<double> ration(Planner* planner, const Situation& now) {
-  if (!on_a_whim(&Whims::rations)) return real_ration(planner, now);
-  if (!whims->dice.chance(whims->rations.yes)) return std::nullopt;
-  return whims->most_ration * whims->dice.real(0, 1);
-}
-
-PageSources next_pages(Planner* planner, const Situation& now, size_t room) {
-  if (!on_a_whim(&Whims::sends)) return real_next_pages(planner, now, room);
-  PageSources sources;
-  for (const GuestIndex guest : whims->some(now, whims->sends))
-    sources.emplace_back(
-        policy::PrivatePages{guest, static_cast<int>(whims->dice.between(0, kHeats - 1))});
-  if (whims->dice.chance(whims->sends.yes)) sources.emplace_back(policy::Shares{});
-  return sources;
-}
+void make_planners_eager(bool yes) { eager = yes; }
 
 }  // namespace caravan::sim

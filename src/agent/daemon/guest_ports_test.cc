@@ -59,6 +59,13 @@ TEST_F(GuestPortsTest, RunsOutRatherThanReuseAPortInCooldown) {
   EXPECT_FALSE(visit(ports, kUsable));
 }
 
+TEST_F(GuestPortsTest, OneWriteReservesThePortsOfAWholeGroup) {
+  GuestPorts& ports = agent("a", 1h, kWideRange);
+  must(ports.listen(VmId{0}, /*copies=*/1000));
+  etcd_is_away_ = true;
+  for (int vm = 1; vm < 1000; ++vm) ASSERT_TRUE(visit(ports, vm));
+}
+
 TEST_F(GuestPortsTest, AGroupCanBeRetriedWithoutEnd) {
   GuestPorts& ports = agent("a");
   EXPECT_NE(visit(ports, 0), visit(ports, 0));

@@ -54,12 +54,15 @@ void NativeLock::unlocked(absl::FunctionRef<void()> work) {
 }
 
 // A mutex is not fair: unlocking and locking again would beat any thread that has to wake first.
+// So it waits for one, but keeps its processor, which a busy host would not give back for long.
 void NativeLock::yield() {
   constexpr Duration kFairTurn = 50us;
+  constexpr Duration kTimeToWake = 200us;
   if ((waiters_ == 0 && wakes_.empty()) || Clock::now() - held_since_ < kFairTurn) return;
   const uint64_t turn = turns_;
   unlocked([&] {
-    while (waiters_ > 0 && turns_ == turn) std::this_thread::yield();
+    const Instant give_up = Clock::now() + kTimeToWake;
+    while (waiters_ > 0 && turns_ == turn && Clock::now() < give_up) continue;
   });
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "migration/policy/planner.h"
 #include "migration/transport/carrier.h"
 #include "migration/transport/greeting.h"
 
@@ -35,6 +36,7 @@ class Platform {
   virtual void sleep(Duration duration) = 0;
   virtual unsigned processors() const = 0;
   virtual uint64_t fresh_seed() = 0;
+  virtual policy::PlannerMaker planner_maker() const { return policy::make_wave_planner; }
   virtual Result<std::shared_ptr<Carrier>> dial(const Peer& peer, const wire::Hello& hello,
                                                 size_t bulk_streams) = 0;
 };

@@ -48,9 +48,10 @@ void Workers::Job::end() {
   if (--workers_.jobs_ == 0) workers_.rouse();
 }
 
-// The other half of the processors is for the links' threads and the guests.
+// The other half of the processors is for the links' threads and the guests. The audit is bound by
+// memory well before the upper limit.
 unsigned Workers::wanted_threads() const {
-  return jobs_ == 0 ? 0 : std::clamp(platform_.processors() / 2, 2U, 8U);
+  return jobs_ == 0 ? 0 : std::clamp(platform_.processors() / 2, 2U, 32U);
 }
 
 void Workers::enqueue(Job& job) {

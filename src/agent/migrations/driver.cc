@@ -95,6 +95,7 @@ void Driver::relink(const std::shared_ptr<Carrier>& link) {
   earlier_traffic_ = traffic().value_or(earlier_traffic_);
   link_ = link;
   bandwidth_.reset();
+  participant_->hear_lander();
   participant_->relinked();
   locked.unlock();
   connect_ports(*link);
@@ -118,17 +119,23 @@ void Driver::connect_ports(Carrier& link) {
   Locked asking(host_.lock);
   const bool sends_memory = participant_->sends_memory();
   asking.unlock();
+  // For those of its methods that need no lock.
+  Participant* const thread_safe = participant_;
   link.start({
       .produce =
-          [this, sends_memory](Lane lane, Message& message) {
+          [this, sends_memory, thread_safe](Lane lane, Message& message) {
+            if (lane == Lane::kBulk && thread_safe->produce_queued(message)) return true;
             const Locked locked(host_.lock, /*background=*/lane == Lane::kBulk && sends_memory);
             on_message_();
             return participant_->produce(lane, message);
           },
       .consume =
-          [this, sends_memory](Lane lane, const Message& message) {
+          [this, sends_memory, thread_safe](Lane lane, const Message& message) {
+            const Landed landed = lane == Lane::kBulk ? thread_safe->land(message) : Landed::kNo;
+            if (landed == Landed::kQuietly) return;
             const Locked locked(host_.lock, /*background=*/lane == Lane::kBulk && !sends_memory);
-            participant_->consume(lane, message);
+            landed == Landed::kNo ? participant_->consume(lane, message)
+                                  : participant_->hear_lander();
             on_message_();
           },
       .failed =

@@ -86,7 +86,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   const auto outbound = std::make_shared<Outbound>(
       host_,
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
-                    destination.record.incarnation()},
+                    destination.record.incarnation(), host_.platform.planner_maker()},
       group, request);
   launch(outbound, [outbound, destination, provisos, skip = request.skip_if_silent()] {
     outbound->run(destination, provisos, skip);

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "base/random.h"
 #include "control/client/parallel.h"
@@ -41,6 +42,18 @@ std::vector<WorkloadSpec> guests_of(const GuestSet& set) {
   std::vector<WorkloadSpec> guests;
   for (uint32_t i = 0; i < set.count; ++i) guests.push_back(set.guest(i));
   return guests;
+}
+
+// A host makes only so many VMs at a time. Those that share merged pages must be made together.
+std::vector<api::CreateVmsRequest> split(api::CreateVmsRequest whole) {
+  const size_t most = whole.pool().frames() > 0 ? whole.guests().size() : Registry::kMaxGroup;
+  auto guests = std::exchange(*whole.mutable_guests(), {});
+  std::vector<api::CreateVmsRequest> parts;
+  for (size_t i = 0; api::CreateVmsRequest::Guest & guest : guests) {
+    if (i++ % most == 0) parts.push_back(whole);
+    *parts.back().add_guests() = std::move(guest);
+  }
+  return parts;
 }
 
 AgentClient::Names guest_names(const Scenario& scenario) {
@@ -117,17 +130,21 @@ Status Builder::make_guests() {
 }
 
 Status Builder::make_sets(const std::vector<const GuestSet*>& sets) {
-  const auto results = map_in_parallel(sets, [&](const GuestSet* set) {
+  std::vector<std::pair<Side*, api::CreateVmsRequest>> jobs;
+  for (const GuestSet* set : sets) {
     api::CreateVmsRequest request = request_for(*set, guests_of(*set));
     request.set_paused(true);
     request.set_template_id(id_);
-    return side(set->on_destination).agent.create_with_uids(request);
-  });
+    for (api::CreateVmsRequest& part : split(std::move(request)))
+      jobs.emplace_back(&side(set->on_destination), std::move(part));
+  }
+  const auto results = map_in_parallel(
+      jobs, [](const auto& job) { return job.first->agent.create_with_uids(job.second); });
   Status first_failure;
-  for (size_t i = 0; i < sets.size(); ++i) {
+  for (size_t i = 0; i < jobs.size(); ++i) {
     first_failure.Update(results[i].status());
     if (!results[i].ok()) continue;
-    side(sets[i]->on_destination).new_vms.insert(results[i]->uids.begin(), results[i]->uids.end());
+    jobs[i].first->new_vms.insert(results[i]->uids.begin(), results[i]->uids.end());
     for (const api::Vm& vm : results[i]->vms) vms_[vm.name()] = vm;
   }
   return first_failure;

@@ -123,7 +123,8 @@ FrameStore::FrameStore(Arena arena)
 void FrameStore::recover(FrameId frame, bool audited) {
   if (frame == kZeroFrame) return;
   if (audited) templates_.accept_claim(frame);
-  if (records_[frame].references++ > 0) return;
+  records_[frame].references += 1;
+  if (references(frame) > 1) return;
   free_list_.remove(frame);
   used_ += 1;
   peak_.set(used_);
@@ -150,16 +151,13 @@ bool FrameStore::short_of_disk() const {
   return free_list_.obtainable() < free_list_.size();
 }
 
-void FrameStore::retain(FrameId frame) {
-  if (frame == kZeroFrame) return;
-  CHECK(in_use(frame));
-  ++records_[frame].references;
-}
-
 void FrameStore::release(FrameId frame) {
   if (frame == kZeroFrame) return;
-  CHECK(records_[frame].references-- > 0);
-  free_if_unused(frame);
+  Record& record = records_[frame];
+  const uint32_t before = record.references;
+  CHECK(before > 0);
+  record.references.set(before - 1);
+  if (before == 1) free_if_unused(frame);
 }
 
 bool FrameStore::take_over(FrameId frame) {
@@ -183,7 +181,7 @@ void FrameStore::note_peak() {
 }
 
 void FrameStore::end_life(FrameId frame) {
-  ++records_[frame].generation;
+  records_[frame].generation += 1;
   templates_.erase(frame);
 }
 
@@ -225,7 +223,7 @@ std::optional<FrameId> Reservation::allocate(Fill fill, FreeList::Extent* extent
   allocated_ += 1;
 
   const FreeList::Frame frame = *taken;
-  store_.records_[frame.id].references = 1;
+  store_.records_[frame.id].references.set(1);
   store_.arena_.set_absent(frame.id, false);
   if (fill == Fill::kZeros && !frame.zeroed)
     std::ranges::fill(store_.arena_.write(frame.id), std::byte{0});

@@ -35,7 +35,8 @@ struct FrameIdentity {
 //
 // Invariant: used() + reserved() <= cap() <= capacity(). Frames are had only through a Reservation.
 //
-// Thread-safe, by a FramesLocked. The totals may be read without it, each as of some moment.
+// Thread-safe, by a FramesLocked. The totals, and a frame's references and identity, may be read
+// without it, each as of some moment.
 class FrameStore : public FramesMutex {
  public:
   // In memory, or else in `file`.
@@ -71,11 +72,13 @@ class FrameStore : public FramesMutex {
   // How often a frame has been left with one reference and no pin.
   uint64_t frames_left_alone() const { return frames_left_alone_; }
 
-  void retain(FrameId frame) REQUIRES(frames_lock);
-  void release(FrameId frame) REQUIRES(frames_lock);
-  uint32_t references(FrameId frame) const REQUIRES(frames_lock) {
-    return records_[frame].references;
+  void retain(FrameId frame) REQUIRES(frames_lock) {
+    if (frame == kZeroFrame) return;
+    CHECK(in_use(frame));
+    records_[frame].references += 1;
   }
+  void release(FrameId frame) REQUIRES(frames_lock);
+  uint32_t references(FrameId frame) const { return records_[frame].references; }
   bool pinned(FrameId frame) const REQUIRES(frames_lock) { return records_[frame].pins != 0; }
   bool in_use(FrameId frame) const REQUIRES(frames_lock) {
     return references(frame) > 0 || pinned(frame);
@@ -88,10 +91,8 @@ class FrameStore : public FramesMutex {
     arena_.prefetch_flag(frame);
   }
 
-  FrameIdentity identity(FrameId frame) const REQUIRES(frames_lock) {
-    return {frame, records_[frame].generation};
-  }
-  bool current(FrameIdentity identity) const REQUIRES(frames_lock) {
+  FrameIdentity identity(FrameId frame) const { return {frame, records_[frame].generation}; }
+  bool current(FrameIdentity identity) const {
     return records_[identity.frame].generation == identity.generation;
   }
 
@@ -106,9 +107,9 @@ class FrameStore : public FramesMutex {
   friend class Reservation;
 
   struct Record {
-    uint32_t references;
-    uint32_t pins;
-    uint32_t generation;
+    FramesCount<uint32_t> references;
+    uint32_t pins GUARDED_BY(frames_lock) = 0;
+    FramesCount<uint32_t> generation;
   };
 
   explicit FrameStore(Arena arena);
@@ -119,7 +120,7 @@ class FrameStore : public FramesMutex {
   Arena arena_;
   TemplateIndex templates_;
   FreeList free_list_ GUARDED_BY(frames_lock);
-  SparseArray<FrameId, Record> records_ GUARDED_BY(frames_lock);
+  SparseArray<FrameId, Record> records_;
   const std::span<Record> record_slots_ = records_.slots();  // For prefetching and prefaulting.
   std::atomic<uint32_t> cap_ = capacity();
   FramesCount<uint32_t> used_;

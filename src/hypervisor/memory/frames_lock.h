@@ -49,13 +49,15 @@ template <typename T>
 class FramesCount {
  public:
   // NOLINTNEXTLINE(google-explicit-constructor)
-  operator T() const { return value_.load(std::memory_order_relaxed); }
-  void set(T value) REQUIRES(frames_lock) { value_.store(value, std::memory_order_relaxed); }
+  operator T() const { return std::atomic_ref(value_).load(std::memory_order_relaxed); }
+  void set(T value) REQUIRES(frames_lock) {
+    std::atomic_ref(value_).store(value, std::memory_order_relaxed);
+  }
   void operator+=(T more) REQUIRES(frames_lock) { set(*this + more); }
   void operator-=(T less) REQUIRES(frames_lock) { set(*this - less); }
 
  private:
-  std::atomic<T> value_ = 0;
+  mutable T value_ = 0;  // Plain, so that a SparseArray can hold it.
 };
 
 }  // namespace caravan

@@ -11,67 +11,97 @@ namespace {
 constexpr uint32_t kBlockFrames = FreeList::kBlockFrames;
 
 // Returns false if the kernel, or the file that the arena is in, has no huge pages.
-bool collapse(std::byte* start, size_t blocks) {
+bool collapse(std::byte* start) {
   constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1.
   // It passes over a block that has no page at all.
-  for (size_t block = 0; block < blocks; ++block)
-    ::madvise(start + block * kHugePageBytes, kPageBytes, MADV_POPULATE_READ);
-  return ::madvise(start, blocks * kHugePageBytes, kCollapse) == 0 || errno != EINVAL;
+  ::madvise(start, kPageBytes, MADV_POPULATE_READ);
+  return ::madvise(start, kHugePageBytes, kCollapse) == 0 || errno != EINVAL;
 }
 
 }  // namespace
 
+// The last block is left out if it is not whole.
 HugePages::HugePages(FrameStore& store, Environment& environment)
     : store_(store),
       environment_(environment),
-      followed_(store.capacity() / kBlockFrames + 1),
-      wanted_(followed_.size()),
-      prepared_(followed_.size()) {}
+      followed_((store.capacity() + 1) / kBlockFrames),
+      wanted_(followed_),
+      prepared_(followed_) {}
 
-bool HugePages::follow(std::span<const FrameId> frames, double bytes_per_s) {
+void HugePages::set_rate(double bytes_per_s) {
+  const MutexLock lock(mutex_);
+  bytes_per_s_ = bytes_per_s;
+}
+
+void HugePages::before_filling(std::span<const FrameId> frames) {
+  // Only a fast link has so many in a message. A slow one's single stream had better not wait.
+  constexpr ptrdiff_t kMuch = 40;
+  MutexLock lock(mutex_);
+  for (auto next = frames.begin(); supported_ && next != frames.end();) {
+    const auto first = next;
+    const uint32_t block = raw(*first) / kBlockFrames;
+    next = std::find_if(first, frames.end(),
+                        [&](FrameId frame) { return raw(frame) / kBlockFrames != block; });
+    if (*first == kZeroFrame || block >= followed_.size()) continue;
+    if (followed_.insert(block)) follow(block);
+    if (next - first >= kMuch) prepare(block, lock);
+    lock.unlock();
+    { const MutexLock wait(turn_at(block)); }
+    lock.lock();
+  }
+}
+
+void HugePages::follow(uint32_t block) {
   constexpr double kLookaheadS = 0.5;
   const auto lookahead =
-      static_cast<uint32_t>(std::clamp(bytes_per_s * kLookaheadS / kHugePageBytes, 32.0, 2048.0));
-  for (const FrameId frame : frames) {
-    const uint32_t block = raw(frame) / kBlockFrames;
-    if (!supported_ || frame == kZeroFrame || !followed_.insert(block)) continue;
-    wanted_.erase(block);
-    // If it was not prepared, it is too late for that: the filling is here now.
-    if (prepared_.insert(block)) cursor_ = block;
-    // The last block is not whole.
-    for (uint32_t next = block + 1; next <= block + lookahead && next + 1 < wanted_.size();
-         ++next) {
-      if (!prepared_.contains(next)) wanted_.insert(next);
-    }
+      static_cast<uint32_t>(std::clamp(bytes_per_s_ * kLookaheadS / kHugePageBytes, 32.0, 2048.0));
+  if (!prepared_.contains(block)) cursor_ = block;  // The filling is here now.
+  for (uint32_t next = block + 1; next <= block + lookahead && next < wanted_.size(); ++next) {
+    if (!prepared_.contains(next)) wanted_.insert(next);
   }
+}
+
+bool HugePages::has_work() const {
+  const MutexLock lock(mutex_);
   return supported_ && !wanted_.empty();
 }
 
-bool HugePages::prepare_some() {
-  constexpr uint32_t kMostBlocks = 4;
-  const std::optional<uint32_t> first = supported_ ? wanted_.next(cursor_) : std::nullopt;
-  if (!first) return supported_ && std::exchange(cursor_, 0) != 0;
-  uint32_t end = *first;
-  while (end < *first + kMostBlocks && wanted_.erase(end) && all_absent(end) &&
-         prepared_.insert(end))
-    ++end;
-  if (end == *first) return true;
-
-  std::byte* const start = store_.arena().write(FrameId{*first * kBlockFrames}).data();
-  bool supported = false;
-  environment_.unlocked([&] { supported = collapse(start, end - *first); });
-  supported_ &= supported;
-  // Any that were freed meanwhile may have been given back, and now have memory again.
-  const FramesLocked locked(store_);
-  store_.free_list().assume_warm(*first * kBlockFrames, end * kBlockFrames);
-  return true;
+void HugePages::prepare_some() {
+  constexpr int kMostBlocks = 8;
+  MutexLock lock(mutex_);
+  for (int done = 0; done < kMostBlocks && supported_ && !wanted_.empty(); ++done)
+    prepare(*wanted_.take(cursor_), lock);
 }
 
-bool HugePages::all_absent(uint32_t block) const {
+void HugePages::prepare(uint32_t block, std::unique_lock<std::mutex>& lock) {
+  if (!prepared_.insert(block)) return;
+  wanted_.erase(block);
+  lock.unlock();
+  const uint32_t first = block * kBlockFrames;
+  const bool worth_it = is_worth_it(block);
+  bool supported = true;
+  if (worth_it) {
+    environment_.preemptible([&] {
+      const MutexLock collapsing(turn_at(block));
+      supported = collapse(store_.arena().write(FrameId{first}).data());
+    });
+    // Any that were freed meanwhile may have been given back, and now have memory again.
+    const FramesLocked locked(store_);
+    store_.free_list().assume_warm(first, first + kBlockFrames);
+  }
+  lock.lock();
+  supported_ &= supported;
+  if (!worth_it) prepared_.erase(block);  // Its frames may have yet to be taken.
+}
+
+// A few of its frames may have been fetched early. Those are copied, and their users wait for that.
+bool HugePages::is_worth_it(uint32_t block) const {
+  uint32_t present = 0;
   const FramesLocked locked(store_);
   for (uint32_t number = block * kBlockFrames; number < (block + 1) * kBlockFrames; ++number) {
     const FrameId frame{number};
-    if (!store_.in_use(frame) || !store_.arena().absent(frame)) return false;
+    if (!store_.in_use(frame)) return false;
+    if (!store_.arena().absent(frame) && ++present > kBlockFrames / 2) return false;
   }
   return true;
 }

@@ -23,9 +23,9 @@ class HugePagesTest : public testing::Test, Environment {
   }
 
   void follow_and_prepare() {
-    ASSERT_TRUE(huge_pages_.follow(std::array{FrameId{1}}, 1e9));
-    while (huge_pages_.prepare_some()) {
-    }
+    huge_pages_.before_filling(std::array{FrameId{1}});
+    ASSERT_TRUE(huge_pages_.has_work());
+    while (huge_pages_.has_work()) huge_pages_.prepare_some();
   }
 
   void give_back_what_is_free() {
@@ -49,7 +49,8 @@ class HugePagesTest : public testing::Test, Environment {
  private:
   Instant now() const override { return {}; }
   void yield() override {}
-  void unlocked(absl::FunctionRef<void()> work) override {
+  void unlocked(absl::FunctionRef<void()> work) override { work(); }
+  void preemptible(absl::FunctionRef<void()> work) override {
     meanwhile_();
     work();
   }
@@ -75,6 +76,16 @@ TEST_F(HugePagesTest, FramesThatAreFreedMeanwhileAreStillGivenBack) {
 
   give_back_what_is_free();
   EXPECT_EQ(real_frames(), 0U);
+}
+
+TEST_F(HugePagesTest, ABlockThatNobodyForesawGetsItsHugePageOnlyIfMuchOfItIsFilled) {
+  const auto second_block = frames_.frames().subspan(kBlock - 1, kBlock);
+  huge_pages_.before_filling(second_block.first(4));
+  EXPECT_EQ(real_frames(), 0U);
+  for (const FrameId frame : second_block.first(4)) store_->arena().set_absent(frame, false);
+  huge_pages_.before_filling(second_block.last(64));
+  EXPECT_GT(real_frames(), 0U);
+  EXPECT_LE(real_frames(), kBlock);
 }
 
 TEST_F(HugePagesTest, PartOfAHugePageCanBeGivenBack) {

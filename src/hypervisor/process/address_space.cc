@@ -9,6 +9,20 @@ void AddressSpace::map(PageNumber page, Mapping mapping) {
   install(page, mapping);
 }
 
+void AddressSpace::map(PageNumber first, std::span<const FrameId> frames) {
+  CHECK(held_ == pages());
+  for (uint32_t number = raw(first); const FrameId frame : frames) {
+    const PageNumber page{number++};
+    if (frame == kPrivatePage) continue;
+    store_.retain(frame);
+    if (at(page).frame != kZeroFrame || raw(page) < counted_) {
+      install(page, {frame});
+    } else if (frame != kZeroFrame) {  // As in a new table, there is nothing to release or recount.
+      table_.set(page, {frame});
+    }
+  }
+}
+
 void AddressSpace::install(PageNumber page, Mapping mapping) {
   CHECK(held_ == pages());
   const FrameId old = at(page).frame;

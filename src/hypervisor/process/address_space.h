@@ -26,6 +26,8 @@ class AddressSpace final : public FrameAccount {
 
   // Points a page at a frame, and adds a reference. Only a frame's one user may have it writable.
   void map(PageNumber page, Mapping mapping) REQUIRES(frames_lock);
+  // The same for a range, read-only. It passes over the frames that are kPrivatePage.
+  void map(PageNumber first, std::span<const FrameId> frames) REQUIRES(frames_lock);
   // Makes a page fault on its next write, so that its frame can be shared.
   FrameId write_protect(PageNumber page) REQUIRES(frames_lock);
 

@@ -1,18 +1,20 @@
 #include "hypervisor/process/backend.h"
 
 #include "hypervisor/process/instance.h"
+#include "hypervisor/simulated/guest/line_log.h"
 
 namespace caravan {
 
 Result<std::unique_ptr<GuestInstance>> ProcessBackend::create(Hypervisor& host,
                                                               const GuestSpec& spec) {
-  ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::create(spec.pages, spec.boot));
+  ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::create(spec.pages, spec.boot, LineLog::kBytes));
   if (spec.standing == Standing::kArriving) {
     ControlBlock& control = region.control();
     control.started = true;
     control.prepared = true;
     control.lease_end = control.turn_away_at = Instant{};
   }
+  ++newcomers_;
   return std::make_unique<ProcessGuest>(host, std::move(region));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "base/socket.h"
 #include "hypervisor/backend.h"
@@ -33,9 +34,15 @@ class ProcessBackend : public Backend {
   // Call it in place of Hypervisor::guest_exited. It may release the lock.
   static void report_exit(Hypervisor& host, Vm& vm);
 
+ protected:
+  // How many guests were made since the last call. Each is about to want a process.
+  int take_newcomers() { return std::exchange(newcomers_, 0); }
+
  private:
   // It may release the lock. A VM that has had a process before gets the same address again.
   virtual Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) = 0;
+
+  int newcomers_ = 0;
 };
 
 }  // namespace caravan

@@ -122,23 +122,34 @@ Result<HostClaim> HostClaim::take(const std::string& badge, const std::filesyste
   return claim;
 }
 
-Result<std::vector<Fd>> HostClaim::share_for(int region_file) const {
+Result<HostClaim::Share> HostClaim::share_for(int region_file) const {
   ASSIGN_OR_RETURN(const Place place, place_of(region_file));
   ASSIGN_OR_RETURN(Fd file, open_common_file());
   const int64_t byte = agents_byte_ + 1 + place;
   RETURN_IF_ERROR(lock(file, byte));
-  std::vector<Fd> share;
-  share.push_back(std::move(file));
+  Share share;
+  share.own.push_back(std::move(file));
   if (Result<Fd> folder = open_folder(folder_); folder.ok() && lock(*folder, byte).ok())
-    share.push_back(*std::move(folder));
+    share.own.push_back(*std::move(folder));
   if (!network_) return share;
   ASSIGN_OR_RETURN(Fd network, open_network_file());
   RETURN_IF_ERROR(lock(network, byte));
+  ASSIGN_OR_RETURN(share.marks, hold_marks());
+  share.own.push_back(std::move(network));
+  return share;
+}
+
+Result<std::shared_ptr<const Fd>> HostClaim::hold_marks() const {
+  HeldMarks& held = *held_marks_;
+  const MutexLock holding(held.mutex);
+  if (std::shared_ptr<const Fd> file = held.file.lock()) return file;
+  ASSIGN_OR_RETURN(Fd network, open_network_file());
   for (const std::string& mark : marks_)
     RETURN_IF_ERROR(lock(network, first_byte_of(mark) + tag_of(badge_)));
   if (!address_.empty()) RETURN_IF_ERROR(lock(network, first_byte_of(address_) + tag_of(badge_)));
-  share.push_back(std::move(network));
-  return share;
+  auto file = std::make_shared<const Fd>(std::move(network));
+  held.file = file;
+  return file;
 }
 
 Result<bool> HostClaim::shared_beyond(const std::set<Place>& known) const {

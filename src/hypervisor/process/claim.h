@@ -16,11 +16,13 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/file.h"
+#include "base/mutex.h"
 #include "base/status.h"
 
 namespace caravan {
@@ -48,7 +50,13 @@ class HostClaim {
   // Call it before other threads use the claim.
   void set_address(std::string mark) { address_ = std::move(mark); }
   // The descriptors that a guest's process must inherit.
-  Result<std::vector<Fd>> share_for(int region_file) const;
+  struct Share {
+    std::vector<Fd> own;
+    // All guests inherit the same, since the kernel goes through all of a file's locks whenever
+    // one is taken or a descriptor closed. Keep it while the guest lives. It may be null.
+    std::shared_ptr<const Fd> marks;
+  };
+  Result<Share> share_for(int region_file) const;
   // Whether any process holds a share for another place than these.
   Result<bool> shared_beyond(const std::set<Place>& known) const;
   // Those of other hosts' guests that have a share in the state folder.
@@ -57,13 +65,20 @@ class HostClaim {
   Result<std::set<Place>> places_of_abandoned() const;
 
  private:
+  struct HeldMarks {
+    Mutex mutex;
+    std::weak_ptr<const Fd> file GUARDED_BY(mutex);
+  };
+
   HostClaim(std::string badge, std::filesystem::path folder, Marks marks, Fd file);
   Result<bool> shared_beyond(const std::set<Place>& known, const Fd& file) const;
+  Result<std::shared_ptr<const Fd>> hold_marks() const;
 
   std::string badge_;
   std::filesystem::path folder_;
   Marks marks_;
   std::string address_;
+  std::unique_ptr<HeldMarks> held_marks_ = std::make_unique<HeldMarks>();
   Fd file_;
   Fd network_;  // Empty if it cannot be locked.
   int64_t agents_byte_;

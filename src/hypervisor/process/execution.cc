@@ -80,6 +80,12 @@ void ProcessExecution::set_lease(Instant until) {
   if (has_passed(control_.lease_end.exchange(until)) || changed) ring();
 }
 
+// It is put off on every tick, and in a crowd each control block is a miss in the cache.
+void ProcessExecution::set_expiry(Instant at) {
+  if (at > expiry_ && at - expiry_ < kExpiryGrain) return;
+  control_.exit_at = expiry_ = at;
+}
+
 void ProcessExecution::set_dirty_limit(uint64_t limit) {
   // With the longest stand that a Brake allows, this is within the 5 s of P10.
   constexpr Duration kLimitLasts = 2s;

@@ -45,7 +45,7 @@ class ProcessExecution final : public Execution {
   uint64_t steps() const override { return control_.steps; }
 
   void set_lease(Instant until) override;
-  void set_expiry(Instant at) override { control_.exit_at = at; }
+  void set_expiry(Instant at) override;
   void set_dirty_limit(uint64_t limit) override;
   uint64_t dirty_limit() const override { return control_.dirty_limit; }
 
@@ -54,6 +54,7 @@ class ProcessExecution final : public Execution {
   const GuestRegion& region_;
   ControlBlock& control_ = region_.control();
   std::unique_ptr<GuestProcess> process_;
+  Instant expiry_ = kNever;  // As this agent last set it.
 };
 
 }  // namespace caravan

@@ -29,14 +29,14 @@ void GuestPorts::open(Ledger ledger) {
   ledger_ = std::move(ledger);
 }
 
-Result<GuestPorts::Listener> GuestPorts::listen(VmId vm) {
+Result<GuestPorts::Listener> GuestPorts::listen(VmId vm, int copies) {
   const MutexLock reserving(reserving_);
   // A port for each copy lets a client tell them apart, but retries of a large group would use up
   // the range. So once half of it is taken, a VM gets its own port again.
   if (scarce()) {
     if (Result<Listener> own = listen_at_own(vm); own.ok()) return own;
   }
-  Result<Listener> next = listen_at_next();
+  Result<Listener> next = listen_at_next(scarce() ? 1 : copies);
   if (next.ok()) {
     latest_ports_[vm] = Endpoint::of_socket(next->socket).port();
     return next;
@@ -100,9 +100,12 @@ Status GuestPorts::reserve(int least) {
   return ok();
 }
 
-Result<GuestPorts::Listener> GuestPorts::listen_at_next() {
-  while (true) {
-    if (spares_.empty()) RETURN_IF_ERROR(reserve(/*least=*/1));
+Result<GuestPorts::Listener> GuestPorts::listen_at_next(int copies) {
+  for (int wanted = std::max(copies, 1);; wanted = 1) {
+    if (const int lacking = wanted - static_cast<int>(spares_.size()); lacking > 0) {
+      const Status reserved = reserve(/*least=*/(lacking - 1) / (kBlockPorts - 1) + 1);
+      if (spares_.empty()) RETURN_IF_ERROR(reserved);
+    }
     if (spares_.empty()) {
       return error(Code::kResourceExhausted,
                    "each is in use, or was another VM's less than {} ago; wait, or widen "

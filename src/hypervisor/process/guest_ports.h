@@ -53,7 +53,8 @@ class GuestPorts {
   // Call it once the ports of earlier agents are either leased or closed.
   void open(Ledger ledger);
   // For a new copy of `vm`. It may wait for the ledger, so do not call it with the host's lock.
-  Result<Listener> listen(VmId vm);
+  // If so many `copies` are about to ask, one write to the ledger serves them all.
+  Result<Listener> listen(VmId vm, int copies = 1);
   // Reserves ports ahead, so that `listen` seldom waits, and gives up the blocks that have cooled
   // down. Call it often: it goes to the ledger only if there is something to change.
   Status tend();
@@ -75,7 +76,7 @@ class GuestPorts {
   static Lease lease_of(const std::shared_ptr<Block>& block);
 
   Status reserve(int least) REQUIRES(reserving_);
-  Result<Listener> listen_at_next() REQUIRES(reserving_);
+  Result<Listener> listen_at_next(int copies) REQUIRES(reserving_);
   Result<Listener> listen_at_own(VmId vm) REQUIRES(reserving_);
   bool scarce() const REQUIRES(reserving_) { return 2 * taken_ > blocks_in_range_; }
   // A restart wastes them, so an agent that keeps restarting must stop short of the whole range.

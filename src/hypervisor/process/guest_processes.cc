@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 
 #include "base/insist.h"
 #include "hypervisor/process/instance.h"
@@ -13,16 +14,27 @@
 namespace caravan {
 namespace {
 
-// An event's key is its process's, and this bit for an exit.
+// An event's key is its process's, and this bit for an exit. The upper half of a process's key is
+// the descriptor of its doorbell, which stays open until the serving thread has heard of its exit.
 constexpr uint64_t kExited = 1;
+constexpr int kDoorbellShift = 32;
+
+void reset_doorbell(uint64_t event) {
+  if ((event & kExited) == 0) Doorbell::reset(static_cast<int>(event >> kDoorbellShift));
+}
 
 class Process final : public GuestProcess {
  public:
   Process(HostLock& lock, std::shared_ptr<GuestHandles> handles, Endpoint address)
       : lock_(lock), handles_(std::move(handles)), address_(address) {}
 
+  // A handover rings several times, and one ring after the last change is enough.
   void ring() override {
-    lock_.on_release([handles = handles_] { handles->to_guest.ring(); });
+    if (ring_due_->exchange(true)) return;
+    lock_.on_release([handles = handles_, due = ring_due_] {
+      *due = false;
+      handles->to_guest.ring();
+    });
   }
   void kill() override { handles_->process.kill(); }
   bool dying() const override { return handles_->process.dying(); }
@@ -33,6 +45,7 @@ class Process final : public GuestProcess {
   HostLock& lock_;
   std::shared_ptr<GuestHandles> handles_;
   Endpoint address_;
+  const std::shared_ptr<std::atomic<bool>> ring_due_ = std::make_shared<std::atomic<bool>>();
 };
 
 void unwatch(const Fd& epoll, const GuestHandles& handles) {
@@ -51,8 +64,9 @@ GuestProcesses::GuestProcesses(HostLock& lock, const Arena& arena, const Spawner
 Result<std::unique_ptr<GuestProcess>> GuestProcesses::start_process(const std::shared_ptr<Vm>& vm) {
   Result<GuestPorts::Listener> listener;
   Result<GuestHandles> handles;
-  lock_.unlocked([&, id = vm->metadata().id, port = vm->output().address().port()] {
-    listener = port == 0 ? ports_.listen(id) : ports_.listen_again(port);
+  lock_.unlocked([&, copies = take_newcomers(), id = vm->metadata().id,
+                  port = vm->output().address().port()] {
+    listener = port == 0 ? ports_.listen(id, copies) : ports_.listen_again(port);
     handles = listener.ok() ? spawn(*vm, listener->socket) : listener.status();
     if (!handles.ok() && port != 0)
       spdlog::warn("VM {} gets no new process yet: {}", vm->name(), message_of(handles.status()));
@@ -87,7 +101,7 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
   ASSIGN_OR_RETURN(Doorbell from_guest, Doorbell::create());
   ASSIGN_OR_RETURN(const ProcessHandle agent, ProcessHandle::open(::getpid()));
   const int region = ProcessGuest::of(vm).region().fd();
-  ASSIGN_OR_RETURN(const std::vector<Fd> share, spawner_.claim.share_for(region));
+  ASSIGN_OR_RETURN(const HostClaim::Share share, spawner_.claim.share_for(region));
   // In the order of GuestFd.
   std::vector<int> descriptors = {arena_.frames_file().fd(),
                                   arena_.ledger_file().fd(),
@@ -96,16 +110,18 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
                                   from_guest.fd(),
                                   listener.get(),
                                   agent.fd()};
-  for (const Fd& part : share) descriptors.push_back(part.get());
+  for (const Fd& part : share.own) descriptors.push_back(part.get());
+  if (share.marks) descriptors.push_back(share.marks->get());
   ASSIGN_OR_RETURN(ProcessHandle process,
                    spawner_.spawn({"--vm", vm.name()}, std::move(descriptors)));
-  return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest)};
+  return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest), share.marks};
 }
 
 Result<std::unique_ptr<GuestProcess>> GuestProcesses::watch(
     const std::shared_ptr<Vm>& vm, const std::shared_ptr<GuestHandles>& handles, Endpoint address,
     GuestPorts::Lease port) {
-  const uint64_t key = next_key_ += 2;
+  const uint64_t key =
+      static_cast<uint64_t>(handles->from_guest.fd()) << kDoorbellShift | (next_key_ += 2);
   for (const auto& [fd, tag] : {std::pair(handles->from_guest.fd(), key),
                                 std::pair(handles->process.fd(), key | kExited)}) {
     epoll_event event{.events = EPOLLIN, .data = {.u64 = tag}};
@@ -130,6 +146,7 @@ void GuestProcesses::serve(Hypervisor& hypervisor) {
       const auto wait = std::chrono::ceil<std::chrono::milliseconds>(next_tick - Clock::now());
       count = ::epoll_wait(epoll_.get(), events.data(), events.size(),
                            untidy ? 0 : std::max(0, static_cast<int>(wait.count())));
+      for (int i = 0; i < count; ++i) reset_doorbell(events[i].data.u64);
     });
     for (int i = 0; i < count; ++i) dispatch(hypervisor, events[i].data.u64);
     if (Clock::now() >= next_tick) {
@@ -145,7 +162,6 @@ void GuestProcesses::dispatch(Hypervisor& hypervisor, uint64_t event) {
   const std::shared_ptr<GuestHandles> handles = found->second.handles;
   const std::shared_ptr<Vm> vm = found->second.vm.lock();
   if ((event & kExited) == 0) {
-    handles->from_guest.reset();
     if (vm) hypervisor.guest_signalled(*vm);
     return;
   }

@@ -17,6 +17,7 @@ struct GuestHandles {
   ProcessHandle process;
   Doorbell to_guest;
   Doorbell from_guest;
+  std::shared_ptr<const Fd> marks;  // Kept for the next guest to inherit.
 };
 
 struct Orphans;
@@ -55,7 +56,7 @@ class GuestProcesses final : public ProcessBackend {
   GuestPorts& ports_;
   Fd epoll_;
   std::map<uint64_t, Watched> watched_ GUARDED_BY(host_lock);
-  uint64_t next_key_ GUARDED_BY(host_lock) = 0;
+  uint32_t next_key_ GUARDED_BY(host_lock) = 0;
 };
 
 }  // namespace caravan

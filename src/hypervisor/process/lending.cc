@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "hypervisor/simulated/guest/line_log.h"
 
 namespace caravan {
 
@@ -53,6 +54,9 @@ Checkpoint RedoLending::take_checkpoint() {
   });
   Checkpoint::Reads& reads = checkpoint.reads.emplace();
   reads.found = read_set.take([&](PageNumber page) { reads.pages.push_back(page); });
+  const LineLog log(region_);
+  for (const PageNumber page : checkpoint.written) checkpoint.lines.push_back(log[page]);
+  for (const PageNumber page : checkpoint.written) log[page] = 0;
   return checkpoint;
 }
 

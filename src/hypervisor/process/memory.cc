@@ -92,13 +92,10 @@ void ArenaMemory::map(PageNumber first, std::span<const FrameId> frames) {
   for (uint32_t number = raw(first); !frames.empty();) {
     const auto some = frames.first(std::min<size_t>(frames.size(), kEntriesPerHold));
     frames = frames.subspan(some.size());
+    for (const FrameId frame : some) store_.prefetch(frame == kPrivatePage ? kZeroFrame : frame);
     const FramesLocked locked(store_);
-    for (const FrameId frame : some) {
-      const PageNumber page{number++};
-      if (frame == kPrivatePage || (frame == kZeroFrame && space_.at(page).frame == frame))
-        continue;
-      space_.map(page, {frame});
-    }
+    space_.map(PageNumber{number}, some);
+    number += some.size();
   }
 }
 

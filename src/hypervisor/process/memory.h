@@ -29,6 +29,10 @@ class ArenaMemory final : public GuestMemory {
   Status forget(std::span<const PageNumber> pages, Reservation& reservation) override;
   Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
                                               Reservation& reservation) override;
+  bool adopt(PageNumber page, FrameId frame) override REQUIRES(frames_lock) {
+    space_.map(page, {frame});
+    return true;
+  }
   Result<FrameId> share(PageNumber page) override;
 
   bool serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) override;

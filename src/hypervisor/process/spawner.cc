@@ -1,10 +1,12 @@
 #include "hypervisor/process/spawner.h"
 
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 
 #include "base/process.h"
@@ -19,8 +21,17 @@ Result<ProcessHandle> ProcessHandle::open(int pid) {
 
 void ProcessHandle::kill() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0); }
 
-// The pidfd comes last, since the number may have gone to another process once this one has exited.
-bool ProcessHandle::dying() const { return is_dying(pid_) || wait_for(fd(), POLLIN, 0s); }
+// A commit asks this of every guest several times, with the host's lock, and /proc is slow. The
+// kernel refuses to release the memory of a process unless it is dying and dumps no core.
+bool ProcessHandle::dying() const {
+  rlimit core{};
+  const bool dumps_no_core =
+      ::prlimit(pid_, RLIMIT_CORE, nullptr, &core) == 0 && core.rlim_cur == 1;
+  if (dumps_no_core && ::syscall(SYS_process_mrelease, fd(), 0) != 0 && errno == EINVAL)
+    return false;
+  // The pidfd comes last, since the number may be another process's once this one has exited.
+  return is_dying(pid_) || wait_for(fd(), POLLIN, 0s);
+}
 
 void ProcessHandle::reap() const {
   while (!wait_for(fd(), POLLIN, 24h)) continue;

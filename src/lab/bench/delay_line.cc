@@ -8,9 +8,11 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
 #include <tuple>
 
+#include "base/check.h"
 #include "base/random.h"
 #include "base/socket.h"
 #include "base/threads.h"
@@ -30,6 +32,7 @@ class OneWay {
       : from_(from), to_(to), impairment_(impairment), buffer_(kMaxBatchBytes) {}
 
   void run(const std::stop_token& stop) {
+    ::prctl(PR_SET_NAME, "delay-line");
     ::prctl(PR_SET_TIMERSLACK, 1);
     while (!stop.stop_requested()) {
       const bool took = take_one();
@@ -86,23 +89,39 @@ std::jthread carry(const Fd& from, const Fd& to, Impairment impairment) {
 
 }  // namespace
 
-Result<Fd> create_tap(const std::string& name) {
+Result<Tap> create_tap(const std::string& name, size_t queues) {
   if (name.empty() || name.size() >= IFNAMSIZ) {
     return invalid("'{}' cannot name a device: use 1 to {} characters", name, IFNAMSIZ - 1);
   }
-  ASSIGN_OR_RETURN(Fd tap, open_file("/dev/net/tun", O_RDWR | O_NONBLOCK));
-  ifreq request{};
-  name.copy(request.ifr_name, name.size());
-  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
-  if (::ioctl(tap.get(), TUNSETIFF, &request) != 0 ||
-      ::ioctl(tap.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4) != 0) {
-    return os_error("cannot create the tap device {}", name);
+  Tap tap(queues);
+  for (Fd& queue : tap) {
+    ASSIGN_OR_RETURN(queue, open_file("/dev/net/tun", O_RDWR | O_NONBLOCK));
+    ifreq request{};
+    name.copy(request.ifr_name, name.size());
+    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+    if (queues > 1) request.ifr_flags |= IFF_MULTI_QUEUE;
+    if (::ioctl(queue.get(), TUNSETIFF, &request) != 0 ||
+        ::ioctl(queue.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4) != 0) {
+      return os_error("cannot create the tap device {}", name);
+    }
   }
   return tap;
 }
 
-DelayLine::DelayLine(Fd one_tap, Fd other_tap, Impairment impairment)
-    : taps_{std::move(one_tap), std::move(other_tap)},
-      ways_{carry(taps_[0], taps_[1], impairment), carry(taps_[1], taps_[0], impairment)} {}
+size_t DelayLine::queues_for(double bits_per_s) {
+  // A thread carries about 14 Gbit/s, but connections fall on the queues unevenly.
+  constexpr double kQueueBitsPerS = 2e9;
+  constexpr size_t kMostQueues = 16;
+  return std::clamp<size_t>(static_cast<size_t>(bits_per_s / kQueueBitsPerS), 1, kMostQueues);
+}
+
+DelayLine::DelayLine(Tap one, Tap other, Impairment impairment)
+    : one_(std::move(one)), other_(std::move(other)) {
+  CHECK(one_.size() == other_.size());
+  for (size_t queue = 0; queue < one_.size(); ++queue) {
+    ways_.push_back(carry(one_[queue], other_[queue], impairment));
+    ways_.push_back(carry(other_[queue], one_[queue], impairment));
+  }
+}
 
 }  // namespace caravan

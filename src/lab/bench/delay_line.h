@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/file.h"
@@ -22,19 +22,27 @@ struct Impairment {
   bool any() const { return round_trip > 0s || loss_percent > 0 || reorder_percent > 0; }
 };
 
-// Makes an Ethernet device in the calling thread's network namespace, for a DelayLine to serve. It
-// can be moved to another namespace, and it vanishes when the descriptor is closed.
-Result<Fd> create_tap(const std::string& name);
+// The queues of an Ethernet device. The kernel keeps each connection to one of them.
+using Tap = std::vector<Fd>;
 
-// A long cable between two taps, for kernels that have no netem. It delays, loses and reorders
-// packets, and leaves the rate to whatever shapes the taps. Each way has a thread.
+// Makes a device in the calling thread's network namespace, for a DelayLine to serve. It can be
+// moved to another namespace, and it vanishes when its queues are closed.
+Result<Tap> create_tap(const std::string& name, size_t queues = 1);
+
+// A long cable between two taps with as many queues, for kernels that have no netem. It delays,
+// loses and reorders packets, and leaves the rate to whatever shapes the taps. Each queue has a
+// thread.
 class DelayLine {
  public:
-  DelayLine(Fd one_tap, Fd other_tap, Impairment impairment);
+  // Enough that the threads keep up with a link of this rate.
+  static size_t queues_for(double bits_per_s);
+
+  DelayLine(Tap one, Tap other, Impairment impairment);
 
  private:
-  std::array<Fd, 2> taps_;
-  std::array<std::jthread, 2> ways_;
+  Tap one_;
+  Tap other_;
+  std::vector<std::jthread> ways_;
 };
 
 }  // namespace caravan

@@ -14,8 +14,8 @@ namespace {
 Status serve(const std::array<std::string, 2>& devices, const std::string& round_trip,
              Impairment impairment) {
   ASSIGN_OR_RETURN(impairment.round_trip, parse_duration(round_trip));
-  ASSIGN_OR_RETURN(Fd one, create_tap(devices[0]));
-  ASSIGN_OR_RETURN(Fd other, create_tap(devices[1]));
+  ASSIGN_OR_RETURN(Tap one, create_tap(devices[0]));
+  ASSIGN_OR_RETURN(Tap other, create_tap(devices[1]));
   const DelayLine line(std::move(one), std::move(other), impairment);
   fmt::print("ready\n");
   std::fflush(stdout);

@@ -62,10 +62,10 @@ Status filter_arrivals(const Node& node, const Node& peer, Cut cut) {
       device, rules, cut == Cut::kNone ? "" : "drop;"));
 }
 
-Result<Fd> tap_towards(const Node& node, const Node& peer) {
-  Result<Fd> tap;
-  RETURN_IF_ERROR(
-      node.space->visit([&] { return (tap = create_tap(device_of(node, peer))).status(); }));
+Result<Tap> tap_towards(const Node& node, const Node& peer, size_t queues) {
+  Result<Tap> tap;
+  RETURN_IF_ERROR(node.space->visit(
+      [&] { return (tap = create_tap(device_of(node, peer), queues)).status(); }));
   return tap;
 }
 
@@ -117,20 +117,21 @@ Status Network::add_nodes() {
 }
 
 Status Network::connect(const Node& one, const Node& other, const LinkShape& shape) {
-  RETURN_IF_ERROR(lay_cable(one, other, shape.impairment));
+  RETURN_IF_ERROR(lay_cable(one, other, shape));
   RETURN_IF_ERROR(plug_in(one, other, shape.bits_per_s));
   return plug_in(other, one, shape.bits_per_s);
 }
 
-Status Network::lay_cable(const Node& one, const Node& other, Impairment impairment) {
-  if (!impairment.any()) {
+Status Network::lay_cable(const Node& one, const Node& other, const LinkShape& shape) {
+  if (!shape.impairment.any()) {
     return one.space->run(fmt::format("ip link add name {} type veth peer name {} netns {}",
                                       device_of(one, other), device_of(other, one),
                                       other.space->path()));
   }
-  ASSIGN_OR_RETURN(Fd one_end, tap_towards(one, other));
-  ASSIGN_OR_RETURN(Fd other_end, tap_towards(other, one));
-  delay_lines_.emplace_back(std::move(one_end), std::move(other_end), impairment);
+  const size_t queues = DelayLine::queues_for(shape.bits_per_s);
+  ASSIGN_OR_RETURN(Tap one_end, tap_towards(one, other, queues));
+  ASSIGN_OR_RETURN(Tap other_end, tap_towards(other, one, queues));
+  delay_lines_.emplace_back(std::move(one_end), std::move(other_end), shape.impairment);
   return ok();
 }
 

@@ -62,7 +62,7 @@ class Network {
 
   Status add_nodes();
   Status connect(const Node& one, const Node& other, const LinkShape& shape);
-  Status lay_cable(const Node& one, const Node& other, Impairment impairment);
+  Status lay_cable(const Node& one, const Node& other, const LinkShape& shape);
 
   std::list<NetworkNamespace> spaces_;
   std::list<DelayLine> delay_lines_;

@@ -114,6 +114,20 @@ TEST_F(NetworkTest, DelaysBothWaysAndSurvivesLoss) {
   EXPECT_GE(carry(etcd, host, 8), 30ms);
 }
 
+TEST_F(NetworkTest, DelaysEveryConnectionOfALinkThatNeedsManyThreads) {
+  if (::access("/dev/net/tun", W_OK) != 0 && errno == EACCES)
+    GTEST_SKIP() << "this user may not open /dev/net/tun";
+  const LinkShape link{.bits_per_s = 10e9, .impairment = {4ms}};
+  ASSERT_GT(DelayLine::queues_for(link.bits_per_s), 1);
+  const auto network = Network::build(link, 0s).value();
+  for (int connection = 0; connection < 20; ++connection) {
+    const auto [source, destination] = call(network->source(), network->destination()).value();
+    EXPECT_GE(carry(source, destination, 8), 2ms);
+    EXPECT_GE(carry(destination, source, 8), 2ms);
+    carry(source, destination, 100 * kKiB);
+  }
+}
+
 TEST_F(NetworkTest, ACallThatIsRepeatedGetsThroughOnAPathThatIsLongerThanManyRepeats) {
   if (::access("/dev/net/tun", W_OK) != 0 && errno == EACCES)
     GTEST_SKIP() << "this user may not open /dev/net/tun";

@@ -4,6 +4,7 @@
 
 #include "migration/policy/checkpoints.h"
 #include "migration/policy/tuning.h"
+#include "migration/transfer/differences.h"
 
 namespace caravan {
 
@@ -39,7 +40,8 @@ void Borrower::hear(const wire::Heartbeat& heartbeat) {
 void Borrower::tick(wire::Heartbeat& heartbeat) {
   heartbeat.set_backlogged(!std::exchange(has_idled_, idle_));
   send_last_replies();
-  for (const GuestIndex guest : lent_) queue_if_due(guest);
+  const Instant now = destination_.now();
+  for (const GuestIndex guest : lent_) queue_if_due(guest, now);
   if (!line_.empty()) destination_.wake(Duty::kSendBulk);
 }
 
@@ -64,6 +66,7 @@ void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   state.loan = loan;
   state.last = state.repeat = false;
   lent_.push_back(guest);
+  to_credit_.push_back(guest);
   share_credit();
 }
 
@@ -103,30 +106,36 @@ std::vector<wire::Excerpts> Borrower::recent_last_replies() const {
 }
 
 void Borrower::review(GuestIndex guest) {
-  queue_if_due(guest);
+  queue_if_due(guest, destination_.now());
   if (!line_.empty()) destination_.wake(Duty::kSendBulk);
 }
 
-void Borrower::queue_if_due(GuestIndex guest) {
-  watch_stops(guest);
+void Borrower::queue_if_due(GuestIndex guest, Instant now) {
+  watch_stops(guest, now);
   Guest& state = guests_[guest];
-  if (state.loan == 0 || state.due_at || !needs_checkpoint(guest)) return;
-  state.due_at = destination_.now();
-  line_.push_back(guest);
+  if (state.loan == 0 || (!state.due_at && !needs_checkpoint(guest, now))) return;
+  // One that nobody waits for lets others pass, though not for so long that its loan would end.
+  const bool awaited = state.last || state.repeat || group_[guest]->lending()->queue().has_replies(state.replied_at_checkpoint);
+  const Instant turn_at = awaited ? now : now + std::min<Duration>(max_stall_, kLeaseSlack);
+  if (state.due_at && state.turn_at <= turn_at) return;
+  line_.erase({std::exchange(state.turn_at, turn_at), guest});
+  line_.emplace(turn_at, guest);
+  state.due_at = state.due_at.value_or(now);
 }
 
-bool Borrower::needs_checkpoint(GuestIndex guest) const {
+bool Borrower::needs_checkpoint(GuestIndex guest, Instant now) const {
   const Vm& vm = *group_[guest];
   const Guest& state = guests_[guest];
   if (state.last || state.repeat) return true;
   const uint64_t dirtied = vm.memory().pages_dirtied();
   return policy::checkpoint_due(
-      {.time = destination_.now() - state.checkpointed_at,
+      {.time = now - state.checkpointed_at,
        .pages_dirtied = dirtied - state.dirtied_at_checkpoint,
        .steps = vm.execution().steps() - state.steps_at_checkpoint,
        .reply_held = vm.lending()->queue().has_replies(state.replied_at_checkpoint),
        .out_of_credit = dirtied >= vm.execution().dirty_limit(),
-       .acknowledged = state.sent.empty()},
+       .acknowledged = state.sent.empty(),
+       .guests_lent = lent_.size()},
       max_stall_);
 }
 
@@ -159,9 +168,7 @@ bool Borrower::pack_padding(Message& message) {
 
 bool Borrower::pack_checkpoints(Message& message) {
   const double credit_pages = credit_.pages();
-  // After a message the lane asks again, so until it is sent away empty, guests need not ring.
-  set_polled(false);
-  for (const GuestIndex guest : lent_) queue_if_due(guest);
+  poll();
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;
   std::vector<std::unique_ptr<Vm::Stop>> stops;
@@ -170,7 +177,7 @@ bool Borrower::pack_checkpoints(Message& message) {
   size_t reply_bytes = 0;
   for (auto next = line_.begin();
        next != line_.end() && !policy::message_is_full(gathered, credit_pages);) {
-    const GuestIndex guest = *next;
+    const GuestIndex guest = next->second;
     std::unique_ptr<Vm::Stop>& stop = guests_[guest].stop;
     if (!stop) {
       guests_[guest].stop_asked_at = destination_.now();
@@ -196,7 +203,7 @@ bool Borrower::pack_checkpoints(Message& message) {
       gathered.reads += part.read_size();
   }
   if (checkpoints.checkpoints().empty()) return false;
-  set_polled(true);
+  begin_polling();
   message.can_gather = policy::worth_a_pause(gathered, credit_pages);
 
   std::vector<uint64_t> hashes(pages.size());
@@ -205,6 +212,7 @@ bool Borrower::pack_checkpoints(Message& message) {
     pages.copy_to(message.payload.bytes());
     for (size_t i = 0; i < hashes.size(); ++i)
       hashes[i] = hash_bytes(message.payload.pages(i, 1), audit_seed_);
+    drop_unchanged_lines(checkpoints, hashes, message.payload);
   });
   keep_hashes(checkpoints, hashes);
   for (const GuestIndex guest : stopped) end_pause(guest);
@@ -212,11 +220,12 @@ bool Borrower::pack_checkpoints(Message& message) {
 }
 
 void Borrower::end_pause(GuestIndex guest) {
-  watch_stops(guest);
+  const Instant now = destination_.now();
+  watch_stops(guest, now);
   const Instant asked_at = std::exchange(guests_[guest].stop_asked_at, kNever);
-  watch_stops(guest);
+  watch_stops(guest, now);
   if (asked_at == kNever) return;  // Its loan has ended meanwhile.
-  paused_for_ += destination_.now() - asked_at;
+  paused_for_ += now - asked_at;
   ++pauses_;
 }
 
@@ -234,8 +243,19 @@ void Borrower::keep_hashes(const wire::Checkpoints& checkpoints, std::span<const
   }
 }
 
-void Borrower::set_polled(bool polled) {
-  for (const GuestIndex guest : lent_) group_[guest]->lending()->queue().set_polled(polled);
+// After a message the lane asks again, so the guests that it will look at then need not ring.
+void Borrower::begin_polling() {
+  polled_ = polling_.next(lent_);
+  for (const GuestIndex guest : polled_) group_[guest]->lending()->queue().set_polled(true);
+}
+
+void Borrower::poll() {
+  const Instant now = destination_.now();
+  if (polled_.empty()) polled_ = polling_.next(lent_);
+  for (const GuestIndex guest : std::exchange(polled_, {})) {
+    group_[guest]->lending()->queue().set_polled(false);
+    queue_if_due(guest, now);
+  }
 }
 
 std::vector<PageNumber> Borrower::with_unacknowledged(GuestIndex guest,
@@ -272,6 +292,7 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   if (std::cmp_greater(written.pages_size(), checkpoint_pages_)) {
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
+  if (!repeats) describe_lines(taken.lines, checkpoint);
   pages.add(vm.memory(), to_send);
   Excerpt replies = vm.lending()->queue().replies(repeats ? state.replied_at_acknowledgement
                                                           : state.replied_at_checkpoint);
@@ -303,19 +324,27 @@ void Borrower::note_receipt(GuestIndex guest, uint64_t number) {
     state.dirtied_at_acknowledgement = state.sent.front().pages_dirtied;
     state.replied_at_acknowledgement = state.sent.front().replied;
   }
+  to_credit_.push_back(guest);
 }
 
+void Borrower::count_debt(Guest& state, uint64_t debt, bool slowed) {
+  debt_ += debt - std::exchange(state.debt, debt);
+  if (std::exchange(state.slowed, slowed) != slowed) slowed ? ++slowed_ : --slowed_;
+}
+
+// A guest that runs out of credit gets a receipt before long, so the others can wait their turn.
 void Borrower::share_credit() {
+  std::vector<GuestIndex> guests = crediting_.next(lent_);
+  for (const GuestIndex guest : std::exchange(to_credit_, {})) guests.push_back(guest);
   if (lent_.empty()) return;
-  uint64_t debt = 0;
-  slowed_ = 0;
-  for (const GuestIndex guest : lent_) {
+  for (const GuestIndex guest : guests) {
     const Vm& vm = *group_[guest];
-    debt += vm.memory().pages_dirtied() - guests_[guest].dirtied_at_acknowledgement;
-    if (vm.memory().pages_dirtied() >= vm.execution().dirty_limit()) ++slowed_;
+    const uint64_t dirtied = vm.memory().pages_dirtied();
+    count_debt(guests_[guest], dirtied - guests_[guest].dirtied_at_acknowledgement,
+               dirtied >= vm.execution().dirty_limit());
   }
-  const uint64_t allowed = credit_.allowance(lent_.size(), debt, checkpoint_pages_);
-  for (const GuestIndex guest : lent_) {
+  const uint64_t allowed = credit_.allowance(lent_.size(), debt_, checkpoint_pages_);
+  for (const GuestIndex guest : guests) {
     Guest& state = guests_[guest];
     state.brake.set(*group_[guest], state.dirtied_at_acknowledgement + allowed, destination_.now());
   }
@@ -325,8 +354,10 @@ void Borrower::end(GuestIndex guest) {
   Guest& state = guests_[guest];
   state.loan = 0;
   state.due_at.reset();
-  std::erase(lent_, guest);
-  line_.remove(guest);
+  for (auto* const guests : {&lent_, &to_credit_}) std::erase(*guests, guest);
+  if (std::erase(polled_, guest) > 0) group_[guest]->lending()->queue().set_polled(false);
+  count_debt(state, 0, /*slowed=*/false);
+  line_.erase({state.turn_at, guest});
   state.stop.reset();
   state.stop_asked_at = kNever;
 }
@@ -356,17 +387,19 @@ void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
 }
 
 void Borrower::note_lease(GuestIndex guest, Instant until) {
-  watch_stops(guest);
-  guests_[guest].runs_until = std::max(until, destination_.now());
-  watch_stops(guest);
+  Guest& state = guests_[guest];
+  const Instant now = destination_.now();
+  const bool runs_on = std::min(state.runs_until, until) > now;
+  if (!runs_on) watch_stops(guest, now);
+  state.runs_until = std::max(until, now);
+  if (!runs_on) watch_stops(guest, now);
 }
 
 void Borrower::note_stop(GuestIndex guest) { note_lease(guest, Instant{}); }
 
-void Borrower::check_life(GuestIndex guest) {
-  watch_stops(guest);
-  guests_[guest].pulse.check(group_[guest]->execution(), destination_.now(),
-                             Pulse::interval_for(group_.size()));
+void Borrower::check_life(GuestIndex guest, Instant now) {
+  watch_stops(guest, now);
+  guests_[guest].pulse.check(group_[guest]->execution(), now, Pulse::interval_for(group_.size()));
 }
 
 void Borrower::note_death(GuestIndex guest) {
@@ -374,9 +407,8 @@ void Borrower::note_death(GuestIndex guest) {
   watch_stops(guest);
 }
 
-void Borrower::watch_stops(GuestIndex guest) {
+void Borrower::watch_stops(GuestIndex guest, Instant now) {
   Guest& state = guests_[guest];
-  const Instant now = destination_.now();
   std::optional<Instant> hindered_since;
   if (now >= state.runs_until) hindered_since = state.runs_until;
   // A pause for a checkpoint is too short to count, unless the lane is full or the agent held up.

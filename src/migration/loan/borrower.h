@@ -1,14 +1,15 @@
 #pragma once
 
 #include <deque>
-#include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "migration/brake.h"
 #include "migration/importer.h"
 #include "migration/loan/pulse.h"
+#include "migration/loan/rota.h"
 #include "migration/loan/waits.h"
 #include "migration/participant.h"
 #include "migration/policy/credit.h"
@@ -80,7 +81,7 @@ class Borrower {
   void retell_waits(GuestIndex guest) { guests_[guest].waits.retell(); }
 
   // On every tick, for a guest that has been handed over.
-  void check_life(GuestIndex guest);
+  void check_life(GuestIndex guest, Instant now);
   Pulse& pulse(GuestIndex guest) { return guests_[guest].pulse; }
   const Pulse& pulse(GuestIndex guest) const { return guests_[guest].pulse; }
 
@@ -101,6 +102,7 @@ class Borrower {
     bool last = false;
     bool repeat = false;
     std::optional<Instant> due_at;  // While it is in line.
+    Instant turn_at{};
     std::unique_ptr<Vm::Stop> stop;
     Instant stop_asked_at = kNever;  // Until its pages have been copied.
     uint64_t checkpoints_taken = 0;
@@ -112,6 +114,8 @@ class Borrower {
     uint64_t replied_at_checkpoint = 0;
     uint64_t replied_at_acknowledgement = 0;
     Excerpt start;
+    uint64_t debt = 0;    // Its part of `debt_`.
+    bool slowed = false;  // And of `slowed_`.
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     std::vector<PageNumber> rolled_back;
@@ -125,11 +129,14 @@ class Borrower {
 
   bool pack_checkpoints(Message& message);
   bool pack_padding(Message& message);
-  void queue_if_due(GuestIndex guest);
-  bool needs_checkpoint(GuestIndex guest) const;
+  void queue_if_due(GuestIndex guest, Instant now);
+  bool needs_checkpoint(GuestIndex guest, Instant now) const;
   void end_pause(GuestIndex guest);
-  void watch_stops(GuestIndex guest);
-  void set_polled(bool polled);
+  void watch_stops(GuestIndex guest) { watch_stops(guest, destination_.now()); }
+  void watch_stops(GuestIndex guest, Instant now);
+  void poll();
+  void begin_polling();
+  void count_debt(Guest& state, uint64_t debt, bool slowed);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
   void describe_parts(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint) const;
@@ -144,7 +151,11 @@ class Borrower {
   const uint64_t audit_seed_;
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
-  std::list<GuestIndex> line_;
+  std::set<std::pair<Instant, GuestIndex>> line_;  // By `turn_at`.
+  Rota polling_;
+  std::vector<GuestIndex> polled_;  // They need not ring, since the lane is about to look at them.
+  Rota crediting_;
+  std::vector<GuestIndex> to_credit_;  // Lent or acknowledged since the credit was last shared.
   std::map<GuestIndex, uint32_t> kept_;  // With their loans, until their last replies are sent.
   std::deque<std::pair<Instant, wire::Excerpts>> last_replies_;  // With when they were.
 
@@ -154,6 +165,7 @@ class Borrower {
   bool has_idled_ = true;  // Since the last tick.
   uint32_t checkpoint_pages_ = 0;
   policy::Credit credit_{max_stall_};
+  uint64_t debt_ = 0;  // As of the last look at each guest.
   uint32_t slowed_ = 0;
   Duration paused_for_{};
   int64_t pauses_ = 0;

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "migration/policy/checkpoints.h"
-#include "migration/transfer/page_readers.h"
+#include "migration/transfer/differences.h"
 
 namespace caravan {
 namespace {
@@ -23,6 +23,7 @@ void set_aside(Reservation& staging, uint32_t frames, Hypervisor& host, Reclaima
 }  // namespace
 
 void Lender::prepare() {
+  if (!source_.terms().commit_each) audit_.put_shares_off();
   for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
   if (at_end(protocol_.state().commit) || !group_.lendable()) return;
   checkpoint_pages_ = policy::staging_pages(host_.store().room(), Lending::kMaxCheckpointPages);
@@ -59,16 +60,17 @@ Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payl
   checkpoint_bytes_ += payload.size();
   // As many as there are frames for are staged together, so that the lock is released only once.
   std::vector<Staged> staged;
-  size_t first_page = 0;
+  std::span<const std::byte> rest = payload.bytes();
   for (const wire::Checkpoints::Checkpoint& checkpoint : checkpoints.checkpoints()) {
     const size_t pages = checkpoint.written().pages_size();
-    if (pages > checkpoint_pages_ || (first_page + pages) * kPageBytes > payload.size()) {
+    ASSIGN_OR_RETURN(const size_t bytes, bytes_carried(checkpoint));
+    if (pages > checkpoint_pages_ || bytes > rest.size()) {
       return protocol_error("a checkpoint of {} pages does not fit", pages);
     }
     if (pages > staging_.frames()) offer_together(std::exchange(staged, {}));
-    ASSIGN_OR_RETURN(Staged next, stage(checkpoint, payload.pages(first_page, pages)));
+    ASSIGN_OR_RETURN(Staged next, stage(checkpoint, rest.first(bytes)));
     staged.push_back(std::move(next));
-    first_page += pages;
+    rest = rest.subspan(bytes);
     checkpoint_bytes_ += checkpoint.replies().bytes().size();
   }
   offer_together(std::move(staged));
@@ -116,6 +118,8 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(checkpoint.written()));
   Staged staged{guest, checkpoint.loan(), checkpoint.number(),
                 to_pages(checkpoint.written().pages()), bytes};
+  staged.lines = lines_of(checkpoint);
+  staged.left = from_wire(checkpoint.left());
   RETURN_IF_ERROR(add_check(staged, checkpoint));
   if (!checkpoint.parts().empty()) RETURN_IF_ERROR(add_checks_of_parts(staged, checkpoint));
   if (!wanted(staged)) return staged;  // Its copy may be gone.
@@ -133,9 +137,14 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
 void Lender::offer_together(std::vector<Staged> checkpoints) {
   fill(checkpoints);
   frames_staged_ = 0;
-  for (const Staged& checkpoint : checkpoints) {
+  for (Staged& checkpoint : checkpoints) {
     const GuestIndex guest = checkpoint.guest;
     if (!wanted(checkpoint)) continue;
+    if (!checkpoint.lines.empty() && checkpoint.restored != checkpoint.left) {
+      checkpoint.checks.push_back({.found = checkpoint.left, .held = checkpoint.restored});
+      for (const PageNumber page : checkpoint.written)
+        checkpoint.checks.back().pages.push_back(raw(page));
+    }
     const auto failed = std::ranges::find_if(
         checkpoint.checks, [](const Check& check) { return check.held != check.found; });
     const bool damaged = checkpoint.replacement && failed != checkpoint.checks.end();
@@ -164,54 +173,85 @@ void Lender::apply_staged() {
   ++applied_;
 }
 
-void Lender::fill(std::span<Staged> checkpoints) {
-  struct Use {
-    const Staged* checkpoint;
-    Check* check;
-    PageNumber page;
-    uint64_t hash = 0;
+void Lender::fill_replacement(Staged& checkpoint) const {
+  const auto add = [&](Digest& digest, std::span<const std::byte> pages, size_t i) {
+    digest.add(checkpoint.written[i],
+               audit_.hash(pages.subspan(i * kPageBytes).first<kPageBytes>()));
   };
-  std::vector<Use> unknown;
-  PageReaders readers;
-  bool any_written = false;
+  if (const std::unique_ptr<PageReader> before = std::move(checkpoint.before)) {
+    const Payload whole = restore_lines(checkpoint.lines, checkpoint.bytes, *before);
+    checkpoint.replacement->fill(whole.bytes());
+    for (size_t i = 0; i < checkpoint.written.size(); ++i)
+      add(checkpoint.restored, whole.bytes(), i);
+  } else {
+    checkpoint.replacement->fill(checkpoint.bytes);
+    for (const size_t i : checkpoint.repeated)
+      add(checkpoint.checks.back().found, checkpoint.bytes, i);
+  }
+}
+
+// Its loan may end meanwhile, and what is found here is then ignored.
+void Lender::check_reads(Staged& checkpoint) const {
+  std::vector<PageNumber> pages;
+  std::vector<Check*> checks;  // Of each page.
+  std::map<uint32_t, uint64_t> lost_writes;
+  for (Check& check : checkpoint.checks) {
+    for (const uint32_t number : check.pages) checkpoint.kept.prefetch(PageNumber{number});
+    for (const uint32_t number : check.pages) {
+      const PageNumber page{number};
+      if (const auto lost = lost_writes.find(number); lost != lost_writes.end()) {
+        check.held.add(page, lost->second);
+      } else if (const uint64_t hash = checkpoint.kept[page]; hash != Audit::kUnknownHash) {
+        check.held.add(page, hash);
+      } else {
+        pages.push_back(page);
+        checks.push_back(&check);
+      }
+    }
+    for (const auto& [page, hash] : check.then_written) lost_writes[page] = hash;
+  }
+  if (pages.empty()) return;
+
+  const std::unique_ptr<PageReader> reader = group_[checkpoint.guest]->memory().read(pages);
+  checkpoint.hashed.resize(pages.size());
+  host_.environment().preemptible([&] {
+    reader->visit([&](size_t i, PageView page) {
+      checkpoint.hashed[i] = {pages[i], audit_.hash(page)};
+      if (i < checks.size()) checks[i]->held.add(pages[i], checkpoint.hashed[i].second);
+    });
+  });
+}
+
+void Lender::fill(std::span<Staged> checkpoints) {
+  bool any_work = false;
   for (Staged& checkpoint : checkpoints) {
     if (!checkpoint.replacement) continue;
-    any_written |= !checkpoint.written.empty();
-    std::vector<PageNumber> pages;
-    std::map<uint32_t, uint64_t> lost_writes;
-    for (Check& check : checkpoint.checks) {
-      for (const uint32_t number : check.pages) {
-        const PageNumber page{number};
-        if (const auto lost = lost_writes.find(number); lost != lost_writes.end()) {
-          check.held.add(page, lost->second);
-        } else if (const uint64_t hash = audit_.kept(checkpoint.guest, page);
-                   hash != Audit::kUnknownHash) {
-          check.held.add(page, hash);
-        } else {
-          pages.push_back(page);
-          unknown.push_back({&checkpoint, &check, page});
-        }
-      }
-      for (const auto& [page, hash] : check.then_written) lost_writes[page] = hash;
-    }
-    readers.add(group_[checkpoint.guest]->memory(), pages);
+    const Vm& vm = *group_[checkpoint.guest];
+    any_work |= !checkpoint.written.empty() ||
+                std::ranges::any_of(checkpoint.checks,
+                                    [](const Check& check) { return !check.pages.empty(); });
+    if (!checkpoint.lines.empty()) checkpoint.before = vm.memory().read(checkpoint.written);
+    checkpoint.kept = audit_.kept(checkpoint.guest);
   }
-  if (!any_written && unknown.empty()) return;
+  if (!any_work) return;
 
-  host_.environment().unlocked([&] {
+  host_.environment().concurrently([&] {
     for (Staged& checkpoint : checkpoints) {
-      if (!checkpoint.replacement) continue;
-      checkpoint.replacement->fill(checkpoint.bytes);
-      for (const size_t i : checkpoint.repeated) {
-        const PageView page = checkpoint.bytes.subspan(i * kPageBytes).first<kPageBytes>();
-        checkpoint.checks.back().found.add(checkpoint.written[i], audit_.hash(page));
-      }
+      if (checkpoint.replacement) check_reads(checkpoint);
     }
-    readers.visit([&](size_t i, PageView page) { unknown[i].hash = audit_.hash(page); });
+    host_.environment().preemptible([&] {
+      for (Staged& checkpoint : checkpoints) {
+        if (checkpoint.replacement) fill_replacement(checkpoint);
+      }
+    });
   });
-  for (const Use& use : unknown) {
-    use.check->held.add(use.page, use.hash);
-    if (wanted(*use.checkpoint)) audit_.keep(use.checkpoint->guest, use.page, use.hash);
+  for (const Staged& checkpoint : checkpoints) {
+    if (!wanted(checkpoint)) continue;
+    for (const auto& [page, hash] : checkpoint.hashed) {
+      // Or else a page that is replaced would be hashed again, under the lock.
+      if (!audit_.complete(checkpoint.guest)) audit_.capture(checkpoint.guest, page, hash);
+      audit_.keep(checkpoint.guest, page, hash);
+    }
   }
 }
 

@@ -78,7 +78,14 @@ class Lender final : public Reclaimable {
     std::vector<Check> checks;
     // The places in `written` of pages that are only repeated. The last check is of those.
     std::vector<size_t> repeated;
-    std::unique_ptr<StagedCheckpoint> replacement;  // Null if unwanted, or frames ran out.
+    Audit::Kept kept;
+    std::vector<std::pair<PageNumber, uint64_t>> hashed;  // As they are here.
+    std::unique_ptr<StagedCheckpoint> replacement;        // Null if unwanted, or frames ran out.
+    // If `bytes` has only some lines: which, the pages with the others, and what they must come to.
+    std::span<const Lines> lines;
+    std::unique_ptr<PageReader> before;
+    Digest left;
+    Digest restored;
   };
 
   struct Digests {
@@ -101,7 +108,9 @@ class Lender final : public Reclaimable {
   Status add_checks_of_parts(Staged& staged, const wire::Checkpoints::Checkpoint& checkpoint) const;
   void offer_together(std::vector<Staged> checkpoints);
   // Copies the written pages in, and works out each `held`. It releases the lock.
+  void fill_replacement(Staged& checkpoint) const;
   void fill(std::span<Staged> checkpoints);
+  void check_reads(Staged& checkpoint) const;  // Without the lock.
   void judge(GuestIndex guest);
   void report(const Mismatch& mismatch);
 

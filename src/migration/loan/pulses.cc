@@ -12,11 +12,12 @@ using namespace protocol;
 void Pulses::tick() {
   using namespace destination_loan;
   const Facts& facts = protocol_.state().facts;
+  const Instant now = destination_.now();
   const Duration lease = destination_.lease();
   for (const GuestIndex guest : group_.indexes()) {
     if (!is<Borrowed, Returning, Revoking>(protocol_.loan(guest)) && !silent_.contains(guest))
       continue;
-    borrower_.check_life(guest);
+    borrower_.check_life(guest, now);
     listen(guest);
     const Duration silence = borrower_.pulse(guest).silent_for();
     if (silence == 0s) silent_.erase(guest);

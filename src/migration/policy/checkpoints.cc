@@ -8,9 +8,16 @@ namespace caravan::policy {
 
 bool checkpoint_due(const SinceCheckpoint& guest, Duration max_stall) {
   if (guest.reply_held) return true;
-  if (guest.pages_dirtied > 0)
-    return guest.out_of_credit || guest.time >= max_stall / kMergingPartOfStall;
-  return (guest.steps > 0 && guest.time >= kReadersInterval) ||
+  // A checkpoint costs as much as several pages. So in a crowd, those that no reply waits for are
+  // put off, and the longer the less they hold.
+  constexpr Duration kTurnOfEach = 250us;
+  const Duration round = static_cast<int64_t>(guest.guests_lent) * kTurnOfEach;
+  if (guest.pages_dirtied > 0) {
+    const Duration wait = round / static_cast<int64_t>(guest.pages_dirtied);
+    return guest.out_of_credit || (guest.time >= max_stall / kMergingPartOfStall &&
+                                   (guest.time >= wait || guest.steps >= kMostReadsInCheckpoint));
+  }
+  return (guest.steps > 0 && guest.time >= std::max(kReadersInterval, 2 * round)) ||
          (guest.steps >= kMostReadsInCheckpoint && guest.acknowledged);
 }
 

@@ -19,6 +19,7 @@ struct SinceCheckpoint {
   bool reply_held = false;
   bool out_of_credit = false;
   bool acknowledged = true;  // That checkpoint, and so all before it.
+  size_t guests_lent = 1;    // Itself included.
 };
 
 bool checkpoint_due(const SinceCheckpoint& guest, Duration max_stall);

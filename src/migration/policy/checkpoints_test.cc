@@ -19,6 +19,10 @@ TEST(Checkpoints, FallDue) {
       {"and those are on their way", {.out_of_credit = true}, false},
       {"a few reads", {.time = 99ms, .steps = 127}, false},
       {"long ago", {.time = 100ms, .steps = 1}, true},
+      {"a write in a crowd", {.time = 100ms, .pages_dirtied = 1, .guests_lent = 1000}, false},
+      {"many writes in a crowd", {.time = 20ms, .pages_dirtied = 20, .guests_lent = 1000}, true},
+      {"a read in a crowd", {.time = 400ms, .steps = 1, .guests_lent = 1000}, false},
+      {"a reply in a crowd", {.reply_held = true, .guests_lent = 1000}, true},
       {"many reads", {.steps = 128}, true},
       {"behind another checkpoint", {.steps = 128, .acknowledged = false}, false},
   };

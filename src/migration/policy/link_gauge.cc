@@ -20,16 +20,34 @@ void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
   // At first the figures are from before the load, and then TCP has to gather speed.
   if (now - *loaded_since_ < 2 * round_trip) return;
   bytes_delivered_ = std::max(bytes, bytes_delivered_);
-  delivery_.set_window(std::max(kDeliveryWindow, from_seconds(kWindowPages / pages_per_s())));
+  delivery_.set_window(std::max(kRateWindow, from_seconds(kWindowPages / pages_per_s())));
+  look_for_surge(round_trip, now);
   delivery_.sample(bytes_delivered_, now);
   if (now - *loaded_since_ > kRampTime + kRampRoundTrips * round_trip)
     bytes_per_s_ = delivery_.per_second();
 }
 
+// Whatever held the link back, such as a destination that was starting its guests, is forgotten as
+// soon as the link shows twice the rate.
+void LinkGauge::look_for_surge(Duration round_trip, Instant now) {
+  if (!surge_from_) surge_from_ = {bytes_delivered_, now};
+  const auto [bytes, since] = *surge_from_;
+  const auto more = static_cast<double>(bytes_delivered_ - bytes);
+  if (now - since < kLeastSample + round_trip || more < kWindowPages * kPageBytes) return;
+  surge_from_ = {bytes_delivered_, now};
+  // Heartbeats that were held up make one sample look fast, but never two in a row.
+  const double before = std::exchange(surge_bytes_per_s_, more / to_seconds(now - since));
+  if (std::min(before, surge_bytes_per_s_) < 2 * delivery_.per_second()) return;
+  delivery_ = RateMeter(kRateWindow);
+  delivery_.sample(bytes, since);
+}
+
 void LinkGauge::start_again() {
+  surge_from_.reset();
+  surge_bytes_per_s_ = 0;
   loaded_since_.reset();
   bytes_on_earlier_links_ = bytes_delivered_;
-  delivery_ = RateMeter(kDeliveryWindow);
+  delivery_ = RateMeter(kRateWindow);
 }
 
 void LinkGauge::set_bandwidth(uint64_t bits_per_s) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/ids.h"
@@ -36,19 +38,24 @@ class LinkGauge {
   std::optional<double> bytes_per_s() const { return bytes_per_s_; }
   // Measured, or else assumed.
   double pages_per_s() const;
-  // Measured, or else what the link has shown so far that it can do at least.
+  // What the link has lately shown that it can do at least, even before it has been measured.
   double proven_pages_per_s() const {
-    return bytes_per_s_.value_or(early_bytes_per_s_) / kPageBytes;
+    return std::max(bytes_per_s_.value_or(early_bytes_per_s_), surge_bytes_per_s_) / kPageBytes;
   }
 
  private:
+  void look_for_surge(Duration round_trip, Instant now);
+
   uint64_t bandwidth_bits_per_s_;
   std::optional<Instant> loaded_since_;
   uint64_t bytes_delivered_ = 0;
   uint64_t bytes_on_earlier_links_ = 0;
-  RateMeter delivery_{kDeliveryWindow};
+  RateMeter delivery_{kRateWindow};
   std::optional<double> bytes_per_s_;
   double early_bytes_per_s_ = 0;
+  // The rate over the last few heartbeats, and where the next such sample begins.
+  double surge_bytes_per_s_ = 0;
+  std::optional<std::pair<uint64_t, Instant>> surge_from_;
 };
 
 }  // namespace caravan::policy

@@ -26,6 +26,21 @@ TEST(LinkGauge, AssumesTheLimitUntilTcpHasGatheredSpeed) {
     EXPECT_NEAR(after(time, round_trip), pages_per_s, 1) << to_seconds(time);
 }
 
+TEST(LinkGauge, ForgetsASlowStartAtOnceButIsNotFooledByLateHeartbeats) {
+  LinkGauge gauge(/*bandwidth_bits_per_s=*/0);
+  uint64_t pages = 0;
+  for (int tick = 0; tick < 300; ++tick) {
+    const int heard = tick >= 200 && tick < 220 ? 220 : tick;
+    gauge.delivered(kPageBytes * (pages += 100), 1ms, Instant(1s + heard * 10ms));
+    if (tick > 100) {
+      ASSERT_LT(gauge.pages_per_s(), 11'000) << tick;
+    }
+  }
+  for (int tick = 300; tick < 310; ++tick)
+    gauge.delivered(kPageBytes * (pages += 5000), 1ms, Instant(1s + tick * 10ms));
+  EXPECT_NEAR(gauge.pages_per_s(), 500'000, 1);
+}
+
 TEST(LinkGauge, TakesNoBurstOnASlowLinkForAChange) {
   LinkGauge gauge(/*bandwidth_bits_per_s=*/0);
   for (int tick = 0; tick < 20'000; ++tick) {

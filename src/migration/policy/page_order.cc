@@ -14,7 +14,7 @@ class List {
   List(const Situation& now, size_t room) : now_(now), room_(room) {}
 
   void add(PageSource source) { sources_.push_back(source); }
-  void add(const Guests& guests, int heat) {
+  void add(std::span<const GuestIndex> guests, int heat) {
     for (const GuestIndex guest : guests) {
       if (pages_ >= room_) return;
       const uint32_t pages = now_.guests[guest].by_heat[heat];
@@ -22,7 +22,7 @@ class List {
       pages_ += pages;
     }
   }
-  void add_hot(const Guests& guests) {
+  void add_hot(std::span<const GuestIndex> guests) {
     for (int heat = kHottest; heat > 0; --heat) add(guests, heat);
   }
   PageSources take() { return std::move(sources_); }
@@ -43,14 +43,15 @@ Guests incomplete(const Situation& now) {
   return guests;
 }
 
-PageSources next_pages(const Situation& now, const Guests& wave, size_t room, bool follow_fault) {
+PageSources next_pages(const Situation& now, const Queue& queue, size_t room, bool follow_fault) {
+  const auto& [lacking, wave, line] = queue;
   List list(now, room);
-  const Guests urgent = incomplete(now);
-  list.add_hot(urgent);
-  if (follow_fault && now.last_fault && !urgent.empty()) list.add(*now.last_fault);
+  list.add_hot(lacking);
+  if (follow_fault && now.last_fault && !lacking.empty()) list.add(*now.last_fault);
   if (now.shares_left > 0) list.add(Shares{});
-  list.add(urgent, 0);
+  list.add(lacking, 0);
   for (int heat = 0; heat <= kHottest; ++heat) list.add(wave, heat);
+  list.add(line, 0);
   return list.take();
 }
 
@@ -67,14 +68,17 @@ size_t bulk_pages(double proven_pages_per_s) {
                     kLeastBatchPages, kMostBatchPages);
 }
 
-size_t control_pages(double proven_pages_per_s) {
-  return std::min(kMostControlPages, bulk_pages(proven_pages_per_s));
+size_t messages_ahead(double proven_pages_per_s) {
+  const auto pages = static_cast<size_t>(proven_pages_per_s * to_seconds(kChosenAhead));
+  // No fault can have a page that was chosen, so this is only for links that one stream cannot
+  // fill.
+  constexpr size_t kFewest = 3;
+  const size_t messages = std::min(pages / kMostBatchPages, kMostMessagesAhead);
+  return messages < kFewest ? 0 : messages;
 }
 
-WhileMapping while_mapping(uint32_t message, double link_pages_per_s) {
-  if (link_pages_per_s < kMapBoundPagesPerS) return WhileMapping::kOnlyMaps;
-  return message % (kMapsBetweenShares + 1) == 0 ? WhileMapping::kSharesFirst
-                                                 : WhileMapping::kMapsFirst;
+size_t control_pages(double proven_pages_per_s) {
+  return std::min(kMostControlPages, bulk_pages(proven_pages_per_s));
 }
 
 }  // namespace caravan::policy

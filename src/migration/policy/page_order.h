@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <variant>
 #include <vector>
 
@@ -27,11 +28,17 @@ using PageSources = std::vector<PageSource>;
 // The guests that are away and still lack private pages, those that left first coming first.
 Guests incomplete(const Situation& now);
 
-// Guests that are away may be waiting for a page, so theirs go first, and the hottest first. Shares
-// are next, since they are never resent. The wave's pages go last, and the coldest first, since
-// those are the least likely to be written again. The list names no more private pages than it
-// takes to fill a message of `room`, so it is short however large the group is.
-PageSources next_pages(const Situation& now, const Guests& wave, size_t room, bool follow_fault);
+// Guests that have left may be waiting for a page, so theirs go first, and the hottest first.
+// Shares are next, since they are never resent. The wave's pages follow, the coldest first, since
+// those are the least likely to be written again. Any room that is left goes to the cold pages of
+// those in line. The list names no more private pages than it takes to fill a message of `room`, so
+// it is short however large the group is.
+struct Queue {
+  std::span<const GuestIndex> lacking;
+  std::span<const GuestIndex> wave;
+  std::span<const GuestIndex> line;
+};
+PageSources next_pages(const Situation& now, const Queue& queue, size_t room, bool follow_fault);
 
 // Right after a handover, the hottest pages may go by the control lane, and not behind the bulk
 // that is already queued.
@@ -41,9 +48,7 @@ PageSources head_start(const Situation& now, size_t room);
 // The pages in a message on either lane, if the link is known to carry at least this many.
 size_t bulk_pages(double proven_pages_per_s);
 size_t control_pages(double proven_pages_per_s);
-
-// What the message with this number, from 1, carries while the destination builds its page tables.
-enum class WhileMapping { kOnlyMaps, kMapsFirst, kSharesFirst };
-WhileMapping while_mapping(uint32_t message, double link_pages_per_s);
+// How many bulk messages are chosen before a stream asks for them. Up to 3 Gbit/s, none are.
+size_t messages_ahead(double proven_pages_per_s);
 
 }  // namespace caravan::policy

@@ -50,7 +50,7 @@ TEST(PageOrder, IsHotPagesOfLentGuestsThenSharesThenTheWaveColdestFirst) {
   for (auto [what, now, wave, expected, shares, follow_fault, room] : kCases) {
     now.shares_left = shares;
     now.last_fault = fault;
-    EXPECT_EQ(next_pages(now, wave, room, follow_fault), expected) << what;
+    EXPECT_EQ(next_pages(now, {incomplete(now), wave}, room, follow_fault), expected) << what;
   }
 }
 
@@ -66,17 +66,18 @@ TEST(PageOrder, SizesMessagesByTheLink) {
     double pages_per_s;
     size_t bulk;
     size_t control;
-  } kCases[] = {{0, 4, 4}, {12'500, 12, 12}, {30'500, 30, 24}, {760'000, 128, 24}};
+  } kCases[] = {{0, 4, 4}, {12'500, 12, 12}, {30'500, 30, 24}, {760'000, 64, 24}};
   for (const auto& [pages_per_s, bulk, control] : kCases) {
     EXPECT_EQ(bulk_pages(pages_per_s), bulk) << pages_per_s;
     EXPECT_EQ(control_pages(pages_per_s), control) << pages_per_s;
   }
 }
 
-TEST(PageOrder, PutsSharesBetweenMapsOnlyOnAFastLink) {
-  EXPECT_EQ(while_mapping(4, 3'000), WhileMapping::kOnlyMaps);
-  EXPECT_EQ(while_mapping(3, 30'000), WhileMapping::kMapsFirst);
-  EXPECT_EQ(while_mapping(4, 30'000), WhileMapping::kSharesFirst);
+TEST(PageOrder, ChoosesAheadOnlyOnAFastLink) {
+  EXPECT_EQ(messages_ahead(30'000), 0U);
+  EXPECT_EQ(messages_ahead(45'000), 0U);  // A short sample of that link can be so high.
+  EXPECT_EQ(messages_ahead(300'000), 9U);
+  EXPECT_EQ(messages_ahead(1e9), 127U);
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ void ReturnGauge::hear(const Sample& sample, Instant now) {
     rate.fade(time, window);
     if (!counts) return std::nullopt;
     rate = {rate.amount + pages, rate.per + seconds};
-    if (rate.per < to_seconds(kLeastReturnSample)) return std::nullopt;
+    if (rate.per < to_seconds(kLeastSample)) return std::nullopt;
     return rate.amount / rate.per;
   };
 

@@ -2,7 +2,7 @@
 
 // Every number that the policy goes by, and why. None of them can break a promise: those that the
 // promises rest on are in protocol/timing.h. The measurements behind them are in the journal
-// (relay.md, credit.md and admission.md), and tests/outcomes holds them to their
+// (planner.md, relay.md, credit.md and admission.md), and tests/outcomes holds them to their
 // results.
 
 #include <array>
@@ -32,7 +32,7 @@ inline constexpr int kRampRoundTrips = 4;
 inline constexpr Duration kProbeTime = 600ms;
 
 // How long each rate remembers. The link's must follow a change, but not a single late heartbeat.
-inline constexpr Duration kDeliveryWindow = 300ms;
+inline constexpr Duration kRateWindow = 300ms;
 // A message counts when all of it has come, so in either direction a slow link's must remember this
 // many pages.
 inline constexpr double kWindowPages = 200;
@@ -48,7 +48,7 @@ inline constexpr Duration kHarvestTime = 2ms;
 // Lent guests suffer for as long as a fall goes unnoticed, so its rate remembers only this long and
 // a round trip. It is believed once it covers a few messages' time.
 inline constexpr Duration kReturnWindow = 60ms;
-inline constexpr Duration kLeastReturnSample = 25ms;
+inline constexpr Duration kLeastSample = 25ms;
 inline constexpr Duration kLongestReturnWindow = 2s;
 // A probe offers this many times what could be used. It lasts this long, besides the round trips in
 // which TCP gathers speed and those that the window needs, and it disturbs others only so often.
@@ -64,39 +64,53 @@ inline constexpr uint32_t kPaddingMessages = 20;
 inline constexpr Duration kCostWindow = 500ms;
 inline constexpr double kCostPriorPages = 300;
 
-// ---- Waves and loans. Plain numbers are shares of the link's rate.
+// ---- The hosts, as the model has them. journal/planner.md has the measurements.
 
-// Resending less than this is not worth a loan, or the faults of an early handover.
-inline constexpr double kWasteForLoan = 0.02;
-// What lent guests may write in all, as a share of the way back, and when some are recalled. A few
-// per cent too much cost them as much of their work, and save sending far more twice.
-inline constexpr double kLendableLoad = 1.03;
+// What a host is reckoned to audit in a second. One with a few processors to spare does more.
+inline constexpr double kAuditPagesPerS = 1.5e6;
+// What a lent guest's write takes from the copy, where the two compete for the processors.
+inline constexpr Duration kLentWriteTime = 500ns;
+// What it takes to start, hand over and commit a guest, however small.
+inline constexpr Duration kGuestTime = 2ms;
+// More would hold a host's lock, and so every client, for a large part of the stall budget.
+inline constexpr size_t kMostHandoversInATick = 64;
+
+// ---- Waves
+
+// To waste less than this share of the link is not worth a loan, a smaller wave or a fault.
+inline constexpr double kWaste = 0.02;
+// A wave of several guests is at most this share of the drain. It keeps
+// the waves of a thousand forks so few that their audits keep up.
+inline constexpr double kWaveShare = 0.02;
+// A backlog is gone before anybody has waited for it if it takes this part of the stall budget.
+inline constexpr int kNegligiblePartOfStall = 10;
+
+// ---- The work that guests may lose. They are promised 95% of it.
+
+// How long a guest may run with pages missing, as a share of the whole migration.
+inline constexpr double kCrawlShare = 0.035;
+// What a way back that is too small may cost them. That saves sending far more twice.
+inline constexpr double kWorkAtStake = 0.02;
+// Guests that outrun the link so many times are promised only 80%.
+inline constexpr double kOutrunning = 2;
+inline constexpr double kWorkAtStakeIfOutrun = 0.2;
+
+// ---- A way back that is too small
+
+// Guests are recalled when they have written so many times what it carries, in this many reviews in
+// a row. Those are counted and not timed, so that a source that has stood still recalls nobody.
 inline constexpr double kUnbearableLoad = 1.25;
+inline constexpr int kReviewsBeforeRecall = 5;
 // On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
 inline constexpr double kLeastReturnPagesPerS = 300;
-// Guests are recalled when the way back has been too small for them in this many reviews in a row.
-// Those are counted and not timed, so that a source that has stood still recalls nobody.
-inline constexpr int kReviewsBeforeRecall = 5;
 // The way back is *starved* if it cannot carry a page for each guest that writes in this time,
 // which is the least that replies need.
 inline constexpr Duration kStarvedTime = 250ms;
-// How long a guest may run with pages missing, as a share of the whole migration.
-inline constexpr double kCrawlShare = 0.035;
-// Guests are promised 95% of their work, or 80% if they outrun the link so many times. While more
-// than this is at stake, pages are worth copying even if most of them will have to be copied again.
-inline constexpr double kMostWorkAtStake = 0.025;
-inline constexpr double kMostWorkAtStakeIfOutrun = 0.2;
-inline constexpr double kOutrunning = 2;
-// A backlog is gone before anybody has waited for it if it takes the link this part of the stall
-// budget, and at most this long.
-inline constexpr int kNegligiblePartOfStall = 10;
-inline constexpr Duration kNegligibleTime = 5ms;
 
 // ---- Pre-copy
 
-// It has had a setback if, in this time, the backlog shrank by less than this share of what was
+// It has had a setback if, in a kRateWindow, the backlog shrank by less than this share of what was
 // sent.
-inline constexpr Duration kConvergenceWindow = 300ms;
 inline constexpr double kLeastGain = 0.15;
 // The share of the link that guests may use up after each setback. Past the last, pre-copy gives up
 // on converging.
@@ -111,8 +125,6 @@ inline constexpr double kLeastRationSaved = 4;
 // loan. The protocol gives up at kPatience.
 inline constexpr Duration kStuckUntilSlowed = 10s;
 inline constexpr Duration kStuckUntilStopped = 30s;
-// What a stop is reckoned to audit in a second. A host with a few processors to spare does more.
-inline constexpr double kAuditPagesPerS = 1.5e6;
 
 // ---- Messages of pages
 
@@ -120,16 +132,19 @@ inline constexpr double kAuditPagesPerS = 1.5e6;
 inline constexpr Duration kBatchTime = 1ms;
 inline constexpr size_t kLeastBatchPages = 4;
 // A larger one would leave the processor's cache between its two copies, and make faults wait.
-inline constexpr size_t kMostBatchPages = 128;
+inline constexpr size_t kMostBatchPages = 64;
+// Full ones are chosen this far ahead of the streams, which outlasts most waits for the host's
+// lock.
+inline constexpr Duration kChosenAhead = 2ms;
+inline constexpr size_t kMostMessagesAhead = 127;
 // Heartbeats and receipts wait behind the pages that go by the control lane.
 inline constexpr size_t kMostControlPages = 24;
 // On a longer path the control lane's connection, which is mostly idle, takes many round trips over
 // a burst of hot pages, and every lent guest's receipts wait behind it.
 inline constexpr Duration kLongestPathForHeadStart = 1500us;
-// The destination takes longer to install a map than a link this fast takes to carry it, so shares
-// fill the gaps.
+// The destination takes longer to get ready than a link this fast takes to carry the maps, so pages
+// fill the gap.
 inline constexpr double kMapBoundPagesPerS = 10'000;
-inline constexpr uint32_t kMapsBetweenShares = 3;
 
 // ---- The credit of lent guests
 

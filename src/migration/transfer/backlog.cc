@@ -29,12 +29,11 @@ bool Backlog::erase(PageNumber page) {
   return true;
 }
 
-std::optional<PageNumber> Backlog::take(int heat) {
-  const std::optional<uint32_t> page = by_heat_[heat].take(cursors_[heat]);
-  if (!page) return std::nullopt;
-  cursors_[heat] = *page + 1;
-  --size_;
-  return PageNumber{*page};
+NumberRun Backlog::take(int heat, uint32_t most) {
+  const NumberRun pages = take_run(by_heat_[heat], cursors_[heat], most);
+  if (!pages.empty()) cursors_[heat] = pages.last() + 1;
+  size_ -= pages.count();
+  return pages;
 }
 
 }  // namespace caravan

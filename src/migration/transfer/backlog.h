@@ -2,12 +2,11 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
-#include "base/bitmap.h"
 #include "base/ids.h"
 #include "migration/policy/heat.h"
+#include "migration/transfer/number_run.h"
 
 namespace caravan {
 
@@ -21,6 +20,7 @@ class Backlog {
   // How many times a write has put a page here that the destination had, or shared.
   uint64_t rejoined() const { return rejoined_; }
   uint32_t count(int heat) const { return by_heat_[heat].count(); }
+  const Bitmap& unwritten() const { return by_heat_[0]; }
 
   void add_unwritten(PageNumber page) {
     size_ += by_heat_[heat_of(page)].insert(raw(page)) ? 1 : 0;
@@ -28,8 +28,9 @@ class Backlog {
   // Returns whether it was not in the backlog before.
   bool add_written(PageNumber page);
   bool erase(PageNumber page);
-  // Takes a page of this heat. Successive calls go round the guest in order.
-  std::optional<PageNumber> take(int heat);
+  // Takes up to `most` neighbouring pages of this heat. Successive calls go round the guest in
+  // order.
+  NumberRun take(int heat, uint32_t most);
   // Makes `take` go on from here.
   void seek(PageNumber page) { cursors_.fill(raw(page)); }
 

@@ -12,6 +12,7 @@ void Fetcher::wait(GuestIndex guest, PageNumber page, Instant now) {
     if (waiter.guest == guest && waiter.page == page) return;
     covered |= waiter.covered && identity != kPrivatePage;
   }
+  const MutexLock lock(mutex_);
   waiters_.push_back({guest, page, identity, now, covered});
   ++faults_;
 }
@@ -30,8 +31,16 @@ wire::Fetch Fetcher::take_requests() {
   return fetch;
 }
 
+bool Fetcher::any_landed() const {
+  const MutexLock lock(mutex_);
+  return std::ranges::any_of(waiters_, [&](const Waiter& waiter) {
+    return group_[waiter.guest]->memory().present(waiter.page);
+  });
+}
+
 std::vector<GuestIndex> Fetcher::landed(Instant now) {
   std::vector<GuestIndex> woken;
+  const MutexLock lock(mutex_);
   std::erase_if(waiters_, [&](const Waiter& waiter) {
     if (!group_[waiter.guest]->memory().present(waiter.page)) return false;
     latency_.record(now - waiter.since);
@@ -42,6 +51,7 @@ std::vector<GuestIndex> Fetcher::landed(Instant now) {
 }
 
 void Fetcher::forget(GuestIndex guest) {
+  const MutexLock lock(mutex_);
   // Another guest may be counting on a request that it has sent, which is answered all the same.
   std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.guest == guest; });
 }

@@ -13,7 +13,7 @@ namespace caravan {
 // The VMs that move together.
 class Group : public PerGuest<std::shared_ptr<Vm>> {
  public:
-  static constexpr int kMaxGuests = 1000;
+  static constexpr int kMaxGuests = kMaxMigrating;
 
   using PerGuest::PerGuest;
 

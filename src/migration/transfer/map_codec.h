@@ -1,40 +1,62 @@
 #pragma once
 
+// A Map lists its pages in runs. Each run is one code, and nearly always one byte on the wire. The
+// two lowest bits of a code say what the rest of it means:
+//
+//   0   so many pages, less one, are private: their bytes will be sent as this guest's pages
+//   1   so many map the zero frame
+//   2   so many map shares, in step with the previous share
+//   3   one page maps a share that is so far out of step
+//
+// Pages of a template map shares in step with their page numbers, so the last is rare for them.
+
 #include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "migration/transfer/message.h"
 
 namespace caravan {
 
-// Writes each page of a Map as a small number, nearly always one byte on the wire:
-//
-//   0   private: its bytes will be sent as this guest's page
-//   1   the zero frame
-//   2+  a share, as its distance from the one that the previous share predicts
-//
-// Pages of a template map shares in step with their page numbers, so the distance is mostly 0. Use
-// one codec for each Map, and feed it the pages in order.
-class MapCodec {
+struct MapRun {
+  enum class Kind : uint32_t { kPrivate, kZero, kShares };
+
+  Kind kind;
+  uint32_t first_page;
+  uint32_t pages;
+  uint32_t first_share;  // For kShares. The others follow it.
+
+  uint32_t end_page() const { return first_page + pages; }
+};
+
+// Empty unless the map has from 1 to kSliceEntries pages.
+std::optional<std::vector<MapRun>> runs_of(const wire::Map& map);
+
+// Give it the map's pages in order, from its `first_page` on, and then call `finish`.
+class MapWriter {
  public:
-  static constexpr uint64_t kPrivate = 0;
-  static constexpr uint64_t kZero = 1;
+  explicit MapWriter(wire::Map& map) : map_(map) {}
 
-  uint64_t encode(PageNumber page, ShareId share) {
-    const uint32_t offset = raw(share) - raw(page);
-    const auto distance = static_cast<int32_t>(offset - std::exchange(offset_, offset));
-    return kFirstShare +
-           (static_cast<uint32_t>(distance) << 1 ^ static_cast<uint32_t>(distance >> 31));
+  void add(MapRun::Kind kind) {
+    if (kind != kind_) finish();
+    kind_ = kind;
+    ++pages_;
   }
-
-  ShareId decode(PageNumber page, uint64_t code) {
-    const auto zigzag = static_cast<uint32_t>(code - kFirstShare);
-    offset_ += zigzag >> 1 ^ (0U - (zigzag & 1));
-    return ShareId{raw(page) + offset_};
+  void add(PageNumber page, ShareId share) {
+    const uint32_t offset = raw(share) - raw(page);
+    offset == offset_ ? add(MapRun::Kind::kShares) : jump(offset);
+  }
+  void finish() {
+    if (pages_ > 0) map_.add_codes(uint64_t{std::exchange(pages_, 0) - 1} << 2 | raw(kind_));
   }
 
  private:
-  static constexpr uint64_t kFirstShare = 2;
+  void jump(uint32_t offset);
 
+  wire::Map& map_;
+  MapRun::Kind kind_{};  // Of the run that is open.
+  uint32_t pages_ = 0;
   uint32_t offset_ = 0;  // Share minus page. It wraps round.
 };
 

@@ -61,6 +61,9 @@ struct Message {
   }
 };
 
+// What has become of a message of frames that was offered without the host's lock.
+enum class Landed { kNo, kQuietly, kWithNews };
+
 // A peer said something that it should not have. That ends the migration, never the process.
 template <typename... Args>
 Status protocol_error(fmt::format_string<Args...> format, Args&&... args) {

@@ -134,7 +134,7 @@ void Receiver::prefault_tables(GuestIndex guest) {
   host_.environment().unlocked([&, &memory = group_[guest]->memory()] {
     memory.warm_up();
     MutexLock lock(state.mutex);
-    const std::span stamps = state.stamps.slots();
+    const std::span stamps = state.stamps.slots().first(memory.memory_pages());
     lock.unlock();
     prefault(stamps);
   });
@@ -144,14 +144,12 @@ Status Receiver::install(const wire::Map& map) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(map.guest()));
   GuestMemory& memory = group_[guest]->memory();
   const uint32_t first = map.first_page();
-  const auto count = static_cast<uint32_t>(map.codes_size());
   const auto out_of_place = [&] {
-    return protocol_error("a map of {} pages from page {} is out of place", count, first);
+    return protocol_error("a map from page {} is out of place", first);
   };
-  if (first >= memory.pages() || first % kSliceEntries != 0 ||
-      count != std::min(kSliceEntries, memory.pages() - first))
-    return out_of_place();
-  ASSIGN_OR_RETURN(const std::vector<FrameId> frames, decode(map));
+  if (first >= memory.pages() || first % kSliceEntries != 0) return out_of_place();
+  const uint32_t count = std::min(kSliceEntries, memory.pages() - first);
+  ASSIGN_OR_RETURN(const std::vector<FrameId> frames, decode(map, count));
   std::vector<PageNumber> private_pages;
   for (uint32_t i = 0; i < count; ++i) {
     if (frames[i] == kPrivatePage) private_pages.push_back(PageNumber{first + i});
@@ -168,20 +166,20 @@ Status Receiver::install(const wire::Map& map) {
   return ok();
 }
 
-Result<std::vector<FrameId>> Receiver::decode(const wire::Map& map) const {
-  MapCodec codec;
-  std::vector<FrameId> frames(map.codes_size(), kZeroFrame);
-  for (uint32_t i = 0; i < frames.size();) {
-    const FramesLocked locked(store_);
-    for (const size_t end = std::min<size_t>(i + kEntriesPerHold, frames.size()); i < end; ++i) {
-      const uint64_t code = map.codes(static_cast<int>(i));
-      if (code == MapCodec::kPrivate) {
-        frames[i] = kPrivatePage;
-      } else if (code != MapCodec::kZero) {
-        const ShareId share = codec.decode(PageNumber{map.first_page() + i}, code);
-        RETURN_IF_ERROR(check(share));
-        frames[i] = shares_[share].frame;
-      }
+Result<std::vector<FrameId>> Receiver::decode(const wire::Map& map, uint32_t pages) const {
+  const std::optional<std::vector<MapRun>> runs = runs_of(map);
+  if (!runs || runs->back().end_page() != map.first_page() + pages)
+    return protocol_error("a map does not have {} pages", pages);
+  std::vector<FrameId> frames(pages, kPrivatePage);
+  const FramesLocked locked(store_);
+  for (const MapRun& run : *runs) {
+    const std::span part = std::span(frames).subspan(run.first_page - map.first_page(), run.pages);
+    if (run.kind == MapRun::Kind::kZero) std::ranges::fill(part, kZeroFrame);
+    if (run.kind != MapRun::Kind::kShares) continue;
+    for (uint32_t share = run.first_share; FrameId & frame : part) {
+      frame = share < shares_.size() ? shares_.slots()[share].frame : kZeroFrame;
+      if (frame == kZeroFrame) return check(ShareId{share});
+      ++share;
     }
   }
   return frames;
@@ -254,6 +252,8 @@ Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const 
   const std::vector<PageNumber> pages = to_pages(list.pages());
   Guest& state = state_of(guest);
   const MutexLock lock(state.mutex);
+  if (uint64_t{state.mapped_slices.count()} * kSliceEntries < memory.pages())
+    return protocol_error("pages came before their table");
   const std::vector<uint32_t> earlier = state.stamps_of(pages);
   // A page that is old news ends a run.
   for (size_t first = 0, end = 0; first < pages.size(); first = ++end) {
@@ -328,13 +328,12 @@ FrameId Receiver::claim(ShareId share) {
   return store_.current(shares_[share]) ? shares_[share].frame : kZeroFrame;
 }
 
-Result<std::vector<FrameId>> Receiver::land(const wire::Frames& frames, const Payload& payload) {
+Status Receiver::land(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages) {
   size_t count = frames.shares_size() + frames.undone_size();
   for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
   if (payload.size() != count * kPageBytes) return protocol_error("frames without their bytes");
 
-  if (!mapped() && std::cmp_greater(count, frames.shares_size()))
-    return protocol_error("pages came before their table");
+  if (!mapped() && !frames.undone().empty()) return protocol_error("pages came before their table");
   for (size_t next = count - frames.undone_size(); const auto& undone : frames.undone())
     RETURN_IF_ERROR(share_again(undone, frames.stamp(), payload.pages(next++, 1)));
 
@@ -356,22 +355,22 @@ Result<std::vector<FrameId>> Receiver::land(const wire::Frames& frames, const Pa
     }
   }
 
+  if (huge_pages != nullptr) {
+    huge_pages->before_filling(shares.frames());
+    for (const Landing& landing : landings)
+      huge_pages->before_filling(landing.writer->arena_frames());
+  }
   host_.environment().preemptible([&] {
     store_.arena().copy_in(shares.frames(), payload.bytes());
     for (const Landing& landing : landings) landing.writer->fill(landing.bytes);
   });
 
-  std::vector<FrameId> filled(shares.frames().begin(), shares.frames().end());
   const MutexLock presence(presence_);
   for (const FrameId frame : shares.frames()) {
     if (frame != kZeroFrame) store_.arena().set_absent(frame, false);
   }
-  for (const Landing& landing : landings) {
-    landing.writer->publish();
-    std::ranges::copy(landing.writer->arena_frames(), std::back_inserter(filled));
-  }
-  RETURN_IF_ERROR(claimed);
-  return filled;
+  for (const Landing& landing : landings) landing.writer->publish();
+  return claimed;
 }
 
 void Receiver::seal(GuestIndex guest) {

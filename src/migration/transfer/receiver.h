@@ -11,6 +11,7 @@
 #include "base/mutex.h"
 #include "base/sparse_array.h"
 #include "hypervisor/hypervisor.h"
+#include "hypervisor/memory/huge_pages.h"
 #include "migration/transfer/group.h"
 #include "migration/transfer/message.h"
 
@@ -18,10 +19,11 @@ namespace caravan {
 
 // The destination's half of a transfer.
 //
-// Every page table is built in full before any guest's own bytes arrive, over frames that are
-// allocated but absent. So a reference cannot overtake its frame, the first guest to arrive never
-// looks like a shared frame's only user, and there are no half-built share groups: the tables hold
-// all of the references, and destroying the VMs frees everything.
+// A page table is built in full before its guest's own bytes arrive, and all of them before any
+// guest runs, over frames that are allocated but absent. So a reference cannot overtake its frame,
+// the first guest to arrive never looks like a shared frame's only user, and there are no
+// half-built share groups: the tables hold all of the references, and destroying the VMs frees
+// everything.
 //
 // Pages land read-only. Methods that take frames fail with RESOURCE_EXHAUSTED when there are none.
 // `forget` and `land` fail with UNAVAILABLE if pins are all that keeps pages from reusing their own
@@ -53,8 +55,7 @@ class Receiver {
   bool mapped() const { return pages_to_map_ == 0; }
 
   Status forget(const wire::Stale& stale);
-  // Returns the parts of the arena that it has filled. The zero frame may be among them.
-  Result<std::vector<FrameId>> land(const wire::Frames& frames, const Payload& payload);
+  Status land(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages = nullptr);
 
   // The guest is about to run: from now on, its pages that are present are final.
   void seal(GuestIndex guest);
@@ -114,7 +115,7 @@ class Receiver {
   Guest& state_of(GuestIndex guest) { return guests_.at(raw(guest)); }
   Status check(ShareId share) const REQUIRES(frames_lock);
   // The frame that each page of a Map shares, or kPrivatePage.
-  Result<std::vector<FrameId>> decode(const wire::Map& map) const;
+  Result<std::vector<FrameId>> decode(const wire::Map& map, uint32_t pages) const;
   // Visits each share that is a template's page, and still has the frame that it was given.
   void each_template_frame(absl::FunctionRef<void(TemplateIndex::Origin, FrameId)> visit);
   bool only_pinned(GuestIndex guest, std::span<const PageNumber> pages) const;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "migration/transfer/map_codec.h"
-#include "migration/transfer/page_readers.h"
 
 namespace caravan {
 
@@ -16,57 +14,37 @@ Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
       backlogs_(group.size()),
       distrusted_(group.size()) {}
 
+bool Sender::may_survey() const {
+  // More would only wait for frames_lock.
+  constexpr uint32_t kMostAtOnce = 4;
+  return surveys_begun_ < group_.size() && surveying_ < kMostAtOnce;
+}
+
 bool Sender::survey_some() {
-  if (surveyed() || std::exchange(surveying_, true)) return false;
-  const GuestIndex guest{surveyed_};
+  if (!may_survey()) return false;
+  const GuestIndex guest{surveys_begun_++};
   GuestMemory& memory = group_[guest]->memory();
   // From here on, whatever changes behind the survey's back is in the dirty log.
   memory.harvest([](PageNumber) {});
 
   Survey survey;
-  host_.environment().concurrently([&] {
-    for (uint32_t first = 0; first < memory.pages(); first += kSliceEntries)
-      survey_slice(guest, first, survey);
-  });
-
-  private_pages_ += survey.backlog.size();
-  backlogs_[guest] = std::move(survey.backlog);
-  std::ranges::move(survey.maps, std::back_inserter(maps_));
-  surveying_ = false;
-  ++surveyed_;
-  const FramesLocked locked(store_);
-  shares_found_ = shares_.count();
+  ++surveying_;
+  host_.environment().concurrently(
+      [&] { survey = Survey::of(guest, memory, sharing_ ? &shares_ : nullptr); });
+  --surveying_;
+  surveys_.emplace(guest, std::move(survey));
+  while (auto next = surveys_.extract(GuestIndex{surveyed_})) take_in(std::move(next.mapped()));
   return true;
 }
 
-void Sender::survey_slice(GuestIndex guest, uint32_t first_page, Survey& survey) {
-  const GuestMemory& memory = group_[guest]->memory();
-  const uint32_t end = std::min(first_page + kSliceEntries, memory.pages());
-  wire::Map map;
-  map.set_guest(raw(guest));
-  map.set_first_page(first_page);
-  map.mutable_codes()->Reserve(static_cast<int>(end - first_page));
-  survey.backlog.grow_to(end, memory.pages());
-
-  MapCodec codec;
-  std::array<FrameId, kEntriesPerHold> buffer{};
-  for (uint32_t next = first_page; next < end;) {
-    const std::span frames = std::span(buffer).first(std::min(kEntriesPerHold, end - next));
-    const FramesLocked locked(store_);
-    memory.identify(PageNumber{next}, frames);
-    for (const FrameId frame : frames) {
-      const PageNumber page{next++};
-      if (sharing_ && frame == kZeroFrame) {
-        map.add_codes(MapCodec::kZero);
-      } else if (const auto share = sharing_ ? shares_.enrol(frame) : std::nullopt) {
-        map.add_codes(codec.encode(page, *share));
-      } else {
-        map.add_codes(MapCodec::kPrivate);
-        survey.backlog.add_unwritten(page);
-      }
-    }
-  }
-  survey.maps.push_back(map.SerializeAsString());
+void Sender::take_in(Survey survey) {
+  const GuestIndex guest{surveyed_++};
+  private_pages_ += survey.backlog.size();
+  backlogs_[guest] = std::move(survey.backlog);
+  maps_of_.push_back(survey.maps.size());
+  std::ranges::move(survey.maps, std::back_inserter(maps_));
+  const FramesLocked locked(store_);
+  shares_found_ = shares_.count();
 }
 
 void Sender::describe(wire::Offer& offer) const {
@@ -120,6 +98,10 @@ bool Sender::pack_map(Message& message) {
   const std::string encoded = std::move(maps_.front());
   maps_.pop_front();
   const uint32_t stamp = stamps_.stamp({.map = encoded});
+  if (!maps_of_.empty() && --maps_of_.front() == 0) {
+    maps_of_.pop_front();
+    mapped_at_.push_back(stamp);
+  }
   host_.environment().unlocked(
       [&] { CHECK(message.header.mutable_map()->ParseFromString(encoded)); });
   message.header.mutable_map()->set_stamp(stamp);
@@ -153,10 +135,30 @@ void Sender::distrust(const wire::Pages& pages) {
 void Sender::resume(const wire::Resumed& resumed) {
   for (Sent& lost : stamps_.take_lost(resumed)) {
     if (!lost.map.empty()) maps_.push_back(std::move(lost.map));
-    for (const uint32_t share : lost.shares) unsent_shares_.insert(share);
-    counts_.shares_sent -= lost.shares.size();
+    if (lost.frames) take_back(*lost.frames);
     for (const wire::Pages& pages : lost.pages) distrust(pages);
   }
+  // Those stamps have all settled now, whether or not their maps have been installed.
+  if (stamps_.settled() == 0) return;
+  maps_of_.clear();
+  mapped_at_.clear();
+}
+
+void Sender::take_back(const Selection& lost) {
+  for (NumberRun shares : lost.shares) {
+    while (!shares.empty()) unsent_shares_.insert(shares.take());
+  }
+  shares_lost_ += lost.shares_packed;
+  for (auto [guest, pages] : lost.pages) {
+    while (!pages.empty()) distrusted_[guest].push_back(PageNumber{pages.take()});
+  }
+  for (const auto& [guest, page] : lost.undone) distrusted_[guest].push_back(page);
+}
+
+Sender::Counts Sender::counts() const {
+  Counts counts = counts_;
+  counts.shares_sent = packer_->shares_packed() - shares_lost_;
+  return counts;
 }
 
 std::optional<ShareId> Sender::share_at(GuestIndex guest, PageNumber page) const {
@@ -186,91 +188,68 @@ uint64_t Sender::frames_left() const {
 }
 
 void Sender::Batch::add_shares() {
-  if (sender_.unsent_shares_.empty()) return;
-  const FramesLocked locked(sender_.store_);
-  while (!full()) {
-    const std::optional<uint32_t> share = sender_.unsent_shares_.take(sender_.share_cursor_);
-    if (!share) return;
-    sender_.share_cursor_ = *share;
-    add_share(ShareId{*share});
+  while (!full() && !sender_.unsent_shares_.empty()) {
+    const NumberRun shares =
+        take_run(sender_.unsent_shares_, sender_.share_cursor_, room_in_message());
+    sender_.share_cursor_ = shares.last();
+    add(shares);
   }
 }
 
 void Sender::Batch::add_pages(GuestIndex guest, int heat) {
-  while (!full()) {
-    const std::optional<PageNumber> page = sender_.backlogs_[guest].take(heat);
-    if (!page) return;
-    add_private(guest, *page);
-  }
+  Backlog& backlog = sender_.backlogs_[guest];
+  while (!full() && backlog.count(heat) > 0) add(guest, backlog.take(heat, room_in_message()));
 }
 
 void Sender::Batch::add_private_at(GuestIndex guest, PageNumber page) {
-  if (sender_.backlogs_[guest].erase(page)) add_private(guest, page);
+  if (sender_.backlogs_[guest].erase(page)) add(guest, NumberRun::of(raw(page)));
 }
 
 void Sender::Batch::add_share_at(GuestIndex guest, PageNumber page) {
   const FramesLocked locked(sender_.store_);
   const std::optional<ShareId> share = sender_.share_at(guest, page);
-  if (share && sender_.unsent_shares_.erase(raw(*share))) add_share(*share);
+  if (share && sender_.unsent_shares_.erase(raw(*share))) add(NumberRun::of(raw(*share)));
 }
 
-void Sender::Batch::add_share(ShareId share) {
-  const std::optional<FrameId> frame = sender_.shares_.frame(share);
-  if (!frame) return;
-  shares_.add(*frame);
-  frames_.add_shares(raw(share));
-  ++sender_.counts_.shares_sent;
+Selection& Sender::Batch::make_room(uint32_t frames) {
+  CHECK(!full());
+  if (size_ % message_pages_ == 0) selections_.push_back(std::make_shared<Selection>());
+  size_ += frames;
+  selections_.back()->size += frames;
+  return *selections_.back();
 }
 
-void Sender::Batch::add_private(GuestIndex guest, PageNumber page) {
-  ++pages_;
-  ++sender_.counts_.pages_sent;
-  if (sender_.undone_.erase({guest, page}) > 0 && add_undone(guest, page)) return;
-  // The guest may write it during the copy. If so it is marked dirty, and the torn copy goes stale.
-  caravan::add_page(*frames_.mutable_private_pages(), guest, page);
+void Sender::Batch::add(NumberRun shares) { make_room(shares.count()).shares.push_back(shares); }
+
+void Sender::Batch::add(GuestIndex guest, NumberRun pages) {
+  Selection& selection = make_room(pages.count());
+  sender_.counts_.pages_sent += pages.count();
+  for (NumberRun rest = pages; !rest.empty() && !sender_.undone_.empty();) {
+    const PageNumber page{rest.take()};
+    if (sender_.undone_.erase({guest, page}) == 0) continue;
+    selection.undone.emplace_back(guest, page);
+    pages.bits &= ~NumberRun::of(raw(page)).bits;
+  }
+  selection.pages.emplace_back(guest, pages);
 }
 
-// Other pages may come to map these bytes, so they are the share's, whatever the guest does now.
-bool Sender::Batch::add_undone(GuestIndex guest, PageNumber page) {
-  const FramesLocked locked(sender_.store_);
-  if (!sender_.maps_share_or_zeros(guest, page)) return false;
-  undone_.add(sender_.group_[guest]->memory().identify(page));
-  wire::Frames::Undone& undone = *frames_.add_undone();
-  undone.set_guest(raw(guest));
-  undone.set_page(raw(page));
-  if (const std::optional<ShareId> share = sender_.share_at(guest, page))
-    undone.set_share(raw(*share));
-  return true;
+void Sender::Batch::stamp() {
+  for (const auto& selection : selections_)
+    selection->stamp = sender_.stamps_.stamp({.frames = selection});
 }
 
 bool Sender::Batch::pack(Message& message) {
-  if (shares_.size() + pages_ == 0) return false;
-  Sent sent{.shares = frames_.shares(), .pages = frames_.private_pages()};
-  for (const wire::Frames::Undone& undone : frames_.undone())
-    caravan::add_page(sent.pages, GuestIndex{undone.guest()}, PageNumber{undone.page()});
-  frames_.set_stamp(sender_.stamps_.stamp(std::move(sent)));
-  const wire::Frames& frames = *message.header.mutable_frames() = std::move(frames_);
-
-  Environment& environment = sender_.host_.environment();
-  environment.concurrently([&, &group = sender_.group_, &arena = sender_.store_.arena()] {
-    PageReaders pages;
-    for (const wire::Pages& list : frames.private_pages())
-      pages.add(group[GuestIndex{list.guest()}]->memory(), to_pages(list.pages()));
-    environment.preemptible([&] {
-      message.payload.resize((shares_.size() + pages_) * kPageBytes);
-      const auto copy_from = [&](const Pins& pins, size_t first) {
-        arena.visit(pins.frames(), [&](size_t i, PageView bytes) {
-          copy_page(bytes, message.payload.pages(first + i, 1).data());
-        });
-      };
-      copy_from(shares_, 0);
-      pages.copy_to(message.payload.pages(shares_.size(), pages.size()));
-      copy_from(undone_, shares_.size() + pages.size());
-    });
-    shares_.drop(shares_.size());
-    undone_.drop(undone_.size());
-  });
+  if (selections_.empty()) return false;
+  CHECK(selections_.size() == 1);
+  stamp();
+  sender_.host_.environment().concurrently(
+      [&] { sender_.packer().pack(*selections_.front(), message); });
   return true;
+}
+
+void Sender::Batch::enqueue() {
+  stamp();
+  sender_.packer().enqueue(std::move(selections_));
 }
 
 }  // namespace caravan

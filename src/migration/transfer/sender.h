@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -9,8 +10,10 @@
 #include "migration/transfer/backlog.h"
 #include "migration/transfer/group.h"
 #include "migration/transfer/message.h"
+#include "migration/transfer/packer.h"
 #include "migration/transfer/share_map.h"
 #include "migration/transfer/stamps.h"
+#include "migration/transfer/survey.h"
 
 namespace caravan {
 
@@ -19,34 +22,37 @@ namespace caravan {
 // gets it.
 class Sender {
  public:
-  // The frames for one message. Choosing a frame counts it as sent, so pack it before
-  // releasing the lock.
+  // Chooses the frames for one message, or for several. That counts them as sent, so `pack` or
+  // `enqueue` them before releasing the lock.
   class Batch {
    public:
-    Batch(Sender& sender, size_t capacity) : sender_(sender), capacity_(capacity) {}
+    Batch(Sender& sender, size_t message_pages, size_t messages = 1)
+        : sender_(sender), message_pages_(message_pages), capacity_(message_pages * messages) {}
 
-    bool full() const { return shares_.size() + pages_ >= capacity_; }
+    bool full() const { return size_ >= capacity_; }
     void add_shares();
     void add_pages(GuestIndex guest, int heat);
     // Each adds the page, unless that has been sent already or is of the other kind.
     void add_private_at(GuestIndex guest, PageNumber page);
     void add_share_at(GuestIndex guest, PageNumber page);
 
-    // Copies them, with the lock released. False if there are none.
+    // Copies its one message, with the lock released. False if it has no frames.
     bool pack(Message& message);
+    // Leaves its messages in the Packer's queue.
+    void enqueue();
 
    private:
-    void add_share(ShareId share) REQUIRES(frames_lock);
-    void add_private(GuestIndex guest, PageNumber page);
-    bool add_undone(GuestIndex guest, PageNumber page);  // False if it has been written since.
+    uint32_t room_in_message() const { return message_pages_ - size_ % message_pages_; }
+    Selection& make_room(uint32_t frames);
+    void add(NumberRun shares);
+    void add(GuestIndex guest, NumberRun pages);
+    void stamp();
 
     Sender& sender_;
-    size_t capacity_;
-    wire::Frames frames_;
-    // The pin makes even a share's last user copy it, and not write it while it is being read.
-    Pins shares_{sender_.store_};
-    Pins undone_{sender_.store_};
-    size_t pages_ = 0;  // Private or undone.
+    const size_t message_pages_;
+    const size_t capacity_;
+    size_t size_ = 0;
+    std::vector<std::shared_ptr<Selection>> selections_;
   };
 
   struct Counts {
@@ -60,14 +66,19 @@ class Sender {
   Sender(Hypervisor& host, const Group& group, bool sharing);
 
   // Walks the next guest's pages while it runs, with the lock released. False if there is none, or
-  // another thread is at it.
+  // enough threads are at it.
   bool survey_some();
+  bool may_survey() const;
   bool surveyed() const { return surveyed_ == group_.size(); }
   int64_t guests_to_survey() const { return std::ssize(group_) - surveyed_; }
   int64_t maps_left() const { return std::ssize(maps_); }
   void describe(wire::Offer& offer) const;
   Status accept(const wire::Accept& accept);  // It releases the lock.
   bool pack_map(Message& message);
+  // How many of the first guests the destination is known to have the tables of.
+  uint32_t guests_mapped() const {
+    return std::ranges::upper_bound(mapped_at_, stamps_.settled()) - mapped_at_.begin();
+  }
 
   // Moves a guest's dirty log into its backlog, and lists the pages that the destination must
   // forget. Returns how many those are. Send the list, stamped, before any Handover.
@@ -87,23 +98,20 @@ class Sender {
   uint32_t shares_left() const { return unsent_shares_.count(); }
   uint64_t frames_left() const;
   uint64_t footprint() const { return shares_found_ + private_pages_; }
-  const Counts& counts() const { return counts_; }
+  Counts counts() const;
+  Packer& packer() const { return *packer_; }
 
  private:
   struct Sent {
     std::string map;
-    google::protobuf::RepeatedField<uint32_t> shares;
+    std::shared_ptr<const Selection> frames;
     google::protobuf::RepeatedPtrField<wire::Pages> pages;
   };
 
-  struct Survey {
-    Backlog backlog;
-    std::vector<std::string> maps;
-  };
-
-  // These two are thread-safe.
-  void survey_slice(GuestIndex guest, uint32_t first_page, Survey& survey);
+  void take_in(Survey survey);  // In the order of the group.
+  // It is thread-safe.
   Result<Bitmap> shares_to_send(const wire::Accept& accept) const;
+  void take_back(const Selection& lost);
   std::optional<ShareId> share_at(GuestIndex guest, PageNumber page) const REQUIRES(frames_lock);
   bool maps_share_or_zeros(GuestIndex guest, PageNumber page) const REQUIRES(frames_lock);
 
@@ -112,9 +120,13 @@ class Sender {
   const Group& group_;
   const bool sharing_;
 
-  bool surveying_ = false;
+  std::map<GuestIndex, Survey> surveys_;  // Those that have overtaken an earlier one.
+  uint32_t surveys_begun_ = 0;
+  uint32_t surveying_ = 0;
   uint32_t surveyed_ = 0;         // Guests.
   std::deque<std::string> maps_;  // Encoded, which takes an eighth of the room.
+  std::deque<size_t> maps_of_;    // How many each guest has left. Empty once a link has been lost.
+  std::vector<uint32_t> mapped_at_;  // The stamp of the last, for the guests before those.
   uint64_t private_pages_ = 0;
   uint64_t shares_found_ = 0;
 
@@ -127,6 +139,8 @@ class Sender {
   std::set<std::pair<GuestIndex, PageNumber>> undone_;
   StampsInFlight<Sent> stamps_;
   Counts counts_;
+  uint64_t shares_lost_ = 0;
+  std::unique_ptr<Packer> packer_ = std::make_unique<Packer>(host_, group_, shares_);
 };
 
 }  // namespace caravan

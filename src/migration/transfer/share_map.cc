@@ -1,25 +1,59 @@
 #include "migration/transfer/share_map.h"
 
+#include <array>
 #include <utility>
 
 namespace caravan {
 
-ShareId ShareMap::add(FrameId frame) {
-  const ShareId share = number(frame);
+void ShareMap::enrol(const GuestMemory& memory, PageNumber first, std::span<ShareId> shares) {
+  std::array<FrameId, kEntriesPerHold> buffer{};
+  CHECK(shares.size() <= buffer.size());
+  const std::span frames = std::span(buffer).first(shares.size());
+  memory.identify(first, frames);
+  bool all_known = true;
+  for (size_t i = 0; i < frames.size(); ++i) {
+    const FrameId frame = frames[i];
+    shares[i] = frame == kZeroFrame ? kZeros : find(frame).value_or(kPrivate);
+    if (shares[i] != kPrivate || frame == kPrivatePage) continue;
+    all_known = false;
+    numbers_.prefault(frame);
+    store_.prefetch(frame);
+  }
+  if (all_known) return;
+
+  const FramesLocked locked(store_);
+  memory.identify(first, frames);
+  LastRange last;
+  for (size_t i = 0; i < frames.size(); ++i) {
+    if (shares[i] == kPrivate && frames[i] != kPrivatePage) shares[i] = enrol(frames[i], last);
+  }
+}
+
+ShareId ShareMap::enrol(FrameId frame, LastRange& last) {
+  if (frame == kZeroFrame) return kZeros;
+  if (const std::optional<ShareId> known = find(frame)) return *known;
+  // A template's frame is a share even with one user: the destination may have it, or want it for
+  // a later group. The group's guests are residents, so what is claimed of their frames is true.
+  if (store_.references(frame) == 1 && !store_.templates().origin_or_claim(frame)) return kPrivate;
+
+  const ShareId share = number(frame, last);
+  const FrameIdentity identity = store_.identity(frame);
   std::vector<FrameIdentity>& slice = shares_[raw(share) / kSliceEntries];
   slice.resize(kSliceEntries);
-  slice[raw(share) % kSliceEntries] = store_.identity(frame);
-  numbers_[frame] = share;
+  slice[raw(share) % kSliceEntries] = identity;
+  numbers_.store(frame, uint64_t{identity.generation} << 32 | (raw(share) + 1));
   ++count_;
   return share;
 }
 
-ShareId ShareMap::number(FrameId frame) {
+ShareId ShareMap::number(FrameId frame, LastRange& last) {
   const auto origin = store_.templates().origin_or_claim(frame);
   if (!origin) return ShareId{take_numbers(1)};
-  wire::Offer::Template& range = range_for(*origin);
-  set_bit(*range.mutable_mapped(), raw(origin->page));
-  return ShareId{range.first_share() + raw(origin->page)};
+  if (last.range == nullptr || last.slot != origin->slot ||
+      get_bit(last.range->mapped(), raw(origin->page)))
+    last = {origin->slot, &range_for(*origin)};
+  set_bit(*last.range->mutable_mapped(), raw(origin->page));
+  return ShareId{last.range->first_share() + raw(origin->page)};
 }
 
 uint32_t ShareMap::take_numbers(uint32_t count) {

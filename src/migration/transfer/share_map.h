@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/atomic_array.h"
 #include "base/environment.h"
-#include "base/sparse_array.h"
 #include "hypervisor/guest_memory.h"
 #include "hypervisor/memory/frame_store.h"
 #include "migration/transfer/message.h"
@@ -19,25 +19,24 @@ namespace caravan {
 // every page that mapped it has been marked dirty, and will be sent on its own.
 class ShareMap {
  public:
+  // In place of a share.
+  static constexpr ShareId kPrivate{~0U};
+  static constexpr ShareId kZeros{~1U};
+
   explicit ShareMap(FrameStore& store) : store_(store), numbers_(store.capacity() + 1UL) {}
 
-  // The share that a page with this identity belongs to, which may be new. Empty for a private
-  // page.
-  std::optional<ShareId> enrol(FrameId frame) REQUIRES(frames_lock) {
-    if (frame == kPrivatePage) return std::nullopt;
-    if (const std::optional<ShareId> known = find(frame)) return known;
-    // A template's frame is a share even with one user: the destination may have it, or want it for
-    // a later group. The group's guests are residents, so what is claimed of their frames is true.
-    if (store_.references(frame) == 1 && !store_.templates().origin_or_claim(frame))
-      return std::nullopt;
-    return add(frame);
-  }
+  // The share that each page of a range belongs to, which may be new. Thread-safe.
+  void enrol(const GuestMemory& memory, PageNumber first, std::span<ShareId> shares)
+      EXCLUDES(frames_lock);
 
-  std::optional<ShareId> find(FrameId frame) const REQUIRES(frames_lock) {
+  // It takes no lock, and its answer holds for as long as the caller has frames_lock.
+  std::optional<ShareId> find(FrameId frame) const {
     if (frame == kPrivatePage) return std::nullopt;
-    const ShareId share = numbers_[frame];
-    if (raw(share) < numbers() && this->frame(share) == frame) return share;
-    return std::nullopt;
+    const uint64_t entry = numbers_.load(frame);
+    const auto number = static_cast<uint32_t>(entry);
+    if (number == 0 || !store_.current({frame, static_cast<uint32_t>(entry >> 32)}))
+      return std::nullopt;
+    return ShareId{number - 1};
   }
 
   // Empty if the share is dead, or if no page maps that number.
@@ -56,8 +55,14 @@ class ShareMap {
   }
 
  private:
-  ShareId add(FrameId frame) REQUIRES(frames_lock);
-  ShareId number(FrameId frame) REQUIRES(frames_lock);
+  // The range that the last template's frame went into. It holds for one hold of frames_lock.
+  struct LastRange {
+    TemplateSlot slot{};
+    wire::Offer::Template* range = nullptr;
+  };
+
+  ShareId enrol(FrameId frame, LastRange& last) REQUIRES(frames_lock);
+  ShareId number(FrameId frame, LastRange& last) REQUIRES(frames_lock);
   uint32_t take_numbers(uint32_t count) REQUIRES(frames_lock);
   wire::Offer::Template& range_for(TemplateIndex::Origin origin) REQUIRES(frames_lock);
 
@@ -65,8 +70,8 @@ class ShareMap {
   // In slices, each empty until it is needed, so that growing never takes long.
   std::vector<std::vector<FrameIdentity>> shares_ GUARDED_BY(frames_lock);
   uint32_t numbers_used_ GUARDED_BY(frames_lock) = 0;
-  SparseArray<FrameId, ShareId> numbers_
-      GUARDED_BY(frames_lock);  // Believed only if `shares_` agrees.
+  // Each frame's generation, above one more than its share. It changes only with frames_lock.
+  AtomicArray<FrameId> numbers_;
   std::vector<wire::Offer::Template> templates_ GUARDED_BY(frames_lock);
   uint32_t count_ GUARDED_BY(frames_lock) = 0;
 };

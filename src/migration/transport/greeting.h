@@ -13,7 +13,7 @@
 namespace caravan {
 
 // Agents talk only to agents of the same version of the wire protocol.
-inline constexpr uint32_t kWireVersion = 7;
+inline constexpr uint32_t kWireVersion = 8;
 
 struct Peer {
   std::string host;

@@ -14,7 +14,10 @@
 namespace caravan {
 namespace {
 
-constexpr long kWriteBufferBytes = 256 << 10;
+// The records of a full message of pages leave in one call. In plain text the buffer is only for
+// small messages, and a larger payload passes it by.
+constexpr long kTlsBufferBytes = 264 << 10;
+constexpr long kPlainBufferBytes = 32 << 10;
 constexpr size_t kBufferGrowth = 2;  // A buffer may take this many times what it was asked for.
 
 constexpr uint32_t kCompressed = 1U << 31;
@@ -47,7 +50,7 @@ Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsCont
   std::unique_ptr<Stream> stream(new Stream(std::move(socket), role, patience));
   BIO* const buffer = BIO_new(BIO_f_buffer());
   stream->chain_.reset(BIO_push(buffer, BIO_new_socket(stream->fd(), BIO_NOCLOSE)));
-  BIO_set_write_buffer_size(buffer, kWriteBufferBytes);
+  BIO_set_write_buffer_size(buffer, tls ? kTlsBufferBytes : kPlainBufferBytes);
   if (!tls) return stream;
 
   ASSIGN_OR_RETURN(const std::shared_ptr<SSL_CTX> context, tls->context());
@@ -191,10 +194,9 @@ Status Stream::read_bytes(std::span<std::byte> bytes) {
   for (size_t done = 0; !bytes.empty(); bytes = bytes.subspan(std::exchange(done, 0))) {
     errno = 0;
     if (BIO_read_ex(reader, bytes.data(), bytes.size(), &done) != 1) RETURN_IF_ERROR(diagnose());
-    if (peer_) RETURN_IF_ERROR(peer_->check());
     if (on_progress_) on_progress_();
   }
-  return ok();
+  return peer_ ? peer_->check() : ok();
 }
 
 void Stream::shut_down() const { ::shutdown(fd(), SHUT_RDWR); }

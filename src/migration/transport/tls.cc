@@ -69,8 +69,8 @@ Result<std::shared_ptr<SSL_CTX>> context_for(const Credentials& credentials) {
   SSL_CTX_set_num_tickets(raw, 0);
   // Messages carry their own lengths, so a cut cannot pass for an end.
   SSL_CTX_set_options(raw, SSL_OP_IGNORE_UNEXPECTED_EOF);
+  // Its buffer is left at one record, since OpenSSL moves all that it has read ahead for each.
   SSL_CTX_set_read_ahead(raw, 1);
-  SSL_CTX_set_default_read_buffer_len(raw, 256 << 10);
   return context;
 }
 

@@ -65,6 +65,30 @@ double Contender::window_bytes(double usual_bytes, std::optional<Duration> long_
   return window_bytes_;
 }
 
+double Ceiling::window_bytes(Duration queue, Duration elsewhere, uint64_t received_bytes,
+                             Instant now) {
+  constexpr Duration kDeepQueue = 50ms;
+  constexpr int kMostRounds = 5;
+  constexpr Duration kRest = 10s;
+
+  if (now - round_at_ < std::max(kDeepQueue / 2, queue + elsewhere)) return window_bytes_;
+  const double seconds = to_seconds(now - std::exchange(round_at_, now));
+  const double rate =
+      static_cast<double>(received_bytes - std::exchange(received_bytes_, received_bytes)) /
+      seconds;
+  const double enough = rate * to_seconds(elsewhere + kDeepQueue / 2);
+  long_rounds_ = queue > kDeepQueue && now >= rest_until_ ? long_rounds_ + 1 : 0;
+  if (long_rounds_ > kMostRounds) {
+    rest_until_ = now + kRest;
+    window_bytes_ = kNone;
+  } else if (long_rounds_ > 1) {  // The first may be the end of an outage.
+    window_bytes_ = enough;
+  } else {
+    window_bytes_ = std::max(enough, window_bytes_ * (1 + seconds));
+  }
+  return window_bytes_;
+}
+
 WindowLimiter::WindowLimiter(int socket, const QueueGauge& gauge, bool yields)
     : socket_(socket),
       gauge_(gauge),
@@ -75,8 +99,9 @@ WindowLimiter::WindowLimiter(int socket, const QueueGauge& gauge, bool yields)
 
 void WindowLimiter::tend(Instant now) {
   if (round_trip_ >= kShortPath || now - clamped_at_ < 1ms) return;
-  clamped_at_ = now;
   if (now - sampled_at_ >= 10ms) sample(now);
+  if (!yielder_) follow_surge(now - clamped_at_);
+  clamped_at_ = now;
   // The kernel's own tuning raises the clamp now and then, so it is set more often than it changes.
   ::setsockopt(socket_, IPPROTO_TCP, TCP_WINDOW_CLAMP, &window_bytes_, sizeof window_bytes_);
 }
@@ -110,9 +135,22 @@ void WindowLimiter::sample(Instant now) {
   }
   const bool is_long = inbound >= kLongQueue || (yielder_ && yielder_->spent());
   const auto long_queue = is_long ? std::optional(inbound) : std::nullopt;
-  window_bytes_ =
-      static_cast<int>(std::max(usual, contender_.window_bytes(usual, long_queue, bytes_, now)));
+  const double wanted = std::max(usual, contender_.window_bytes(usual, long_queue, bytes_, now));
+  const double most = ceiling_.window_bytes(inbound, round_trip_ + outbound, bytes_, now);
+  window_bytes_ = static_cast<int>(std::max(least_window_bytes_, std::min(wanted, most)));
   fit_buffer();
+}
+
+// A stream that wakes would take several samples to find its window. This lasts only until the next
+// sample, so a burst leaves no queue behind.
+void WindowLimiter::follow_surge(Duration elapsed) {
+  const uint64_t total = info_of(socket_).tcpi_bytes_received;
+  const auto bytes = static_cast<double>(total - std::exchange(bytes_when_clamped_, total));
+  const double rate = bytes / to_seconds(elapsed);
+  if (rate < 2 * peak_bytes_per_s_) return;
+  const double wanted = std::min(rate * to_seconds(round_trip_ + kStandingQueue), kMostWindowBytes);
+  if (bytes > 2.0 * window_bytes_)
+    window_bytes_ = std::max(window_bytes_, static_cast<int>(wanted));
 }
 
 // If this end is the slower one, the queue moves into its buffer, so that is kept short too.

@@ -10,6 +10,7 @@
 // the round trip, and loss is the greater danger, so it is left to BBR.
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 
 #include "base/clock.h"
@@ -56,6 +57,24 @@ class Contender {
   bool queue_was_short_ = true;  // At some time since the last step.
 };
 
+// Keeps the drain's own queue under 100 ms on a link that is, or has just become, so slow that even
+// a small window is a long queue. It cuts the window to what was lately delivered in a short time.
+// A queue that outlasts a few such cuts is somebody else's, and is left alone for a while.
+class Ceiling {
+ public:
+  // Gives the most to offer. `elsewhere` is the rest of the round trip.
+  double window_bytes(Duration queue, Duration elsewhere, uint64_t received_bytes, Instant now);
+
+ private:
+  static constexpr double kNone = std::numeric_limits<double>::infinity();
+
+  double window_bytes_ = kNone;
+  int long_rounds_ = 0;  // In a row.
+  Instant round_at_{};
+  Instant rest_until_{};
+  uint64_t received_bytes_ = 0;
+};
+
 // For the receiving end of a bulk stream.
 class WindowLimiter {
  public:
@@ -66,6 +85,7 @@ class WindowLimiter {
 
  private:
   void sample(Instant now);
+  void follow_surge(Duration elapsed);
   void fit_buffer();
 
   int socket_;
@@ -77,11 +97,13 @@ class WindowLimiter {
   Instant clamped_at_{};
   Instant sampled_at_{};
   uint64_t bytes_ = 0;
+  uint64_t bytes_when_clamped_ = 0;
   double peak_bytes_per_s_ = 0;
   uint32_t out_of_order_ = 0;
   Instant lossy_until_{};
   std::optional<Yielder> yielder_;
   Contender contender_;
+  Ceiling ceiling_;
 };
 
 }  // namespace caravan

@@ -69,5 +69,50 @@ TEST(Contender, TakesAShareBehindSomebodyElsesQueue) {
 
 TEST(Contender, DoesNotFillTheQueueOfASlowLink) { EXPECT_LT(contend(250e3, 0, 3e3), 3.6e3); }
 
+// A stream whose window would be 100 kB, on a link that starts at 1 Gbit/s.
+class CeilingTest : public testing::Test {
+ protected:
+  struct Seen {
+    Duration longest_queue{};
+    double bytes_per_s = 0;
+  };
+
+  Seen run(Duration time, double link_bytes_per_s, Duration foreign_queue = 0s) {
+    constexpr Duration kPath = 200us;
+    Seen seen;
+    const double before = received_;
+    for (const Instant end = now_ + time; now_ < end; now_ += 10ms) {
+      const Duration queue =
+          std::max(foreign_queue, from_seconds(window_ / link_bytes_per_s) - kPath);
+      received_ += window_ / to_seconds(kPath + queue) / 100;
+      window_ = std::clamp(
+          ceiling_.window_bytes(queue, kPath, static_cast<uint64_t>(received_), now_), 3e3, 100e3);
+      seen.longest_queue = std::max(seen.longest_queue, queue);
+    }
+    seen.bytes_per_s = (received_ - before) / to_seconds(time);
+    return seen;
+  }
+
+  void SetUp() override { EXPECT_GT(run(1s, 125e6).bytes_per_s, 124e6); }
+
+ private:
+  Ceiling ceiling_;
+  Instant now_{1h};
+  double window_ = 100e3;
+  double received_ = 0;
+};
+
+TEST_F(CeilingTest, KeepsALinkThatFallsFullAndItsQueueShortAndFollowsItUpAgain) {
+  EXPECT_GT(run(1s, 250e3).longest_queue, 300ms);
+  const Seen slow = run(20s, 250e3);
+  EXPECT_LT(slow.longest_queue, 100ms);
+  EXPECT_GT(slow.bytes_per_s, 249e3);
+  EXPECT_GT(run(1s, 125e6).bytes_per_s, 120e6);
+}
+
+TEST_F(CeilingTest, LosesLittleBehindSomebodyElsesQueue) {
+  EXPECT_GT(run(60s, 125e6, 200ms).bytes_per_s, 0.9 * 100e3 / 0.2);
+}
+
 }  // namespace
 }  // namespace caravan

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/batches.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
 #include "registry/records/ownership.h"
@@ -58,10 +59,13 @@ std::string list_of(std::span<const std::string> arrivals, bool by_source) {
   return list.SerializeAsString();
 }
 
-Status write_each(Store& store, const Incarnation& self, std::vector<Transaction> parts) {
-  Transaction all{.conditions = {is_current(self)}};
-  all.add_parts(std::move(parts));
-  return store.transact(all).status();
+Status write_each(Store& store, const Incarnation& self, std::span<const Transaction> parts) {
+  for (const auto some : batches_of(parts, kMaxGroup)) {
+    Transaction batch{.conditions = {is_current(self)}};
+    batch.add_parts({some.begin(), some.end()});
+    RETURN_IF_ERROR(store.transact(batch).status());
+  }
+  return ok();
 }
 
 }  // namespace
@@ -144,7 +148,7 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
     if (to_mark.contains(vm.name()))
       parts.back().writes.push_back({keys::reclaimed(move.status().id(), vm.name()), ""});
   }
-  RETURN_IF_ERROR(write_each(*store_, self, std::move(parts)));
+  RETURN_IF_ERROR(write_each(*store_, self, parts));
 
   ASSIGN_OR_RETURN(const Snapshot owned,
                    read_as(*store_, self,
@@ -161,7 +165,7 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
     const std::string key = keys::reclaimed(move.status().id(), vm.name());
     if (to_mark.contains(vm.name()) && !owned.has(key)) marks.push_back({.writes = {{key, ""}}});
   }
-  RETURN_IF_ERROR(write_each(*store_, self, std::move(marks)));
+  RETURN_IF_ERROR(write_each(*store_, self, marks));
   return returned;
 }
 

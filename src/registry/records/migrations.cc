@@ -134,7 +134,7 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
   RETURN_IF_ERROR(check_name("migration", id));
   if (has_nothing_to_move(record)) return take_id(*store_, source, id, provisos);
   RETURN_IF_ERROR(check_name("host", destination));
-  RETURN_IF_ERROR(check_group(source.host, vms));
+  RETURN_IF_ERROR(check_group(source.host, vms, kMaxMigrating));
   if (record.status().source() != source.host || destination == source.host) {
     return invalid("a migration must go from host '{}' to another", source.host);
   }

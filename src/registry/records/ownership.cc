@@ -11,19 +11,23 @@
 namespace caravan {
 namespace {
 
-Transaction plan_transfer(const records::Migration& move) {
+Result<Store::Reply> write_transfer(Store& store, const records::Migration& move) {
   const std::string& id = move.status().id();
-  std::vector<Transaction> parts;
-  for (const records::Vm& vm : move.vms()) {
-    parts.push_back(plan_replacement(vm, after_move(vm, move)));
-  }
-  Transaction all{
+  const Transaction each{
       .conditions = {Condition::equals(keys::moving(id), ""),
                      Condition::equals(keys::group(id), group_digest(move))},
-      .writes = {Write::erase(keys::moving(id))},
       .reads = {{KeyRange::only(keys::outcome(id))}, {KeyRange::only(keys::moving(id))}}};
-  all.add_parts(std::move(parts));
-  return all;
+  for (auto next = move.vms().begin();;) {
+    std::vector<Transaction> parts;
+    for (; next != move.vms().end() && parts.size() < kMaxGroup; ++next)
+      parts.push_back(plan_replacement(*next, after_move(*next, move)));
+    const bool last = next == move.vms().end();
+    Transaction batch = each;
+    batch.add_parts(std::move(parts));
+    if (last) batch.writes = {Write::erase(keys::moving(id))};
+    ASSIGN_OR_RETURN(Store::Reply after, store.transact(batch));
+    if (last || !after.applied) return after;
+  }
 }
 
 }  // namespace
@@ -102,10 +106,9 @@ bool same_place(const records::Vm& a, const records::Vm& b) {
   return a.uid() == b.uid() && a.epoch() == b.epoch() && a.host() == b.host();
 }
 
-Status check_group(const std::string& host, std::span<const records::Vm> vms) {
-  if (vms.size() > kMaxGroup) {
-    return invalid("a group holds at most {} VMs, and this one has {}; split it", kMaxGroup,
-                   vms.size());
+Status check_group(const std::string& host, std::span<const records::Vm> vms, size_t most) {
+  if (vms.size() > most) {
+    return invalid("a group holds at most {} VMs, and this one has {}; split it", most, vms.size());
   }
   std::set<std::string_view> names;
   for (const records::Vm& vm : vms) {
@@ -153,7 +156,7 @@ std::string group_digest(const records::Migration& move) {
 
 Status transfer(Store& store, const records::Migration& move) {
   const std::string& id = move.status().id();
-  ASSIGN_OR_RETURN(const auto after, store.transact(plan_transfer(move)));
+  ASSIGN_OR_RETURN(const auto after, write_transfer(store, move));
   if (!after.has(keys::outcome(id), keys::kCommit)) {
     return error(Code::kFailedPrecondition, "migration {} has not committed", id);
   }
@@ -163,7 +166,7 @@ Status transfer(Store& store, const records::Migration& move) {
   const std::string key = keys::migration_record(id);
   ASSIGN_OR_RETURN(const Snapshot stored, store.read({KeyRange::only(key)}));
   ASSIGN_OR_RETURN(const auto record, decode<records::Migration>(stored, key));
-  return store.transact(plan_transfer(record)).status();
+  return write_transfer(store, record).status();
 }
 
 }  // namespace caravan

@@ -49,8 +49,9 @@ class Ownership {
 records::Vm after_move(records::Vm vm, const records::Migration& move);
 // The same VM, on the same host, with no move in between.
 bool same_place(const records::Vm& a, const records::Vm& b);
-// INVALID_ARGUMENT unless these are distinct VMs of `host`, and few enough for one transaction.
-Status check_group(const std::string& host, std::span<const records::Vm> vms);
+// INVALID_ARGUMENT unless these are distinct VMs of `host`, and no more than `most`.
+Status check_group(const std::string& host, std::span<const records::Vm> vms,
+                   size_t most = kMaxGroup);
 // The drain of a host without VMs, which is over as it begins.
 inline bool has_nothing_to_move(const records::Migration& move) {
   return move.vms().empty() && move.status().state() == api::Migration::COMMITTED;
@@ -72,7 +73,8 @@ std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& i
 // The value of keys::group.
 std::string group_digest(const records::Migration& move);
 
-// Updates the own keys of a committed group, all at once. FAILED_PRECONDITION without a commit.
+// Updates the own keys of a committed group. A large one takes several writes, and readers go by
+// the migration's record until the last. FAILED_PRECONDITION without a commit.
 Status transfer(Store& store, const records::Migration& move);
 
 }  // namespace caravan

@@ -310,6 +310,37 @@ TEST_P(OwnershipTest, AThousandVmsMoveInFourRoundTrips) {
   EXPECT_THAT(must(registry_.vms()), SizeIs(vms_.size()));
 }
 
+TEST_P(OwnershipTest, TheLargestGroupHasOneOwnerThroughoutItsTransferAndCanBeTakenBack) {
+  const Incarnation source = start(std::string(kMaxNameBytes, 's'));
+  const Incarnation destination = start(std::string(kMaxNameBytes, 'd'));
+  auto vms = group_on(source, kMaxMigrating, std::string(kMaxNameBytes - 4, 'v'), UINT64_MAX);
+  std::vector<std::string> names;
+  for (records::Vm& vm : vms) {
+    names.push_back(vm.name());
+  }
+  for (const auto some : batches_of<records::Vm>(vms, kMaxGroup))
+    must(registry_.add_vms(source, some));
+  records::Migration move = move_of(vms, "m1", destination);
+  move.mutable_status()->mutable_vms()->Assign(names.begin(), names.end());
+  commit(source, move, destination);
+
+  unruly_->before_next_write(
+      [&] { unruly_->before_next_write([&] { unruly_->delay_next_write(); }); });
+  EXPECT_FALSE(registry_.transfer_ownership(move).ok());
+  EXPECT_THAT(must(registry_.vms_on(source.host)), SizeIs(0));
+  EXPECT_EQ(must(registry_.vms_on(destination.host)).size(), vms.size());
+
+  EXPECT_THAT(must(registry_.list_arrivals(source, move, {})).gone, SizeIs(0));
+  unruly_->deliver();
+  unruly_->before_next_write(
+      [&] { unruly_->before_next_write([&] { unruly_->delay_next_write(); }); });
+  EXPECT_FALSE(registry_.take_back(source, move, names, names).ok());
+  EXPECT_EQ(must(registry_.take_back(source, move, names, names)).size(), vms.size());
+  unruly_->deliver();
+  EXPECT_EQ(must(registry_.vms_on(source.host)).size(), vms.size());
+  EXPECT_THAT(must(registry_.vms_on(destination.host)), SizeIs(0));
+}
+
 TEST_P(OwnershipTest, ListsTheNewestMigrationsOfAHostOrOfAll) {
   const std::vector<records::Vm> vms = group_on(a_, 1);
   must(registry_.add_vms(a_, vms));

@@ -207,7 +207,7 @@ Status validate(const records::Migration& move, const std::string& key) {
   RETURN_IF_ERROR(check_name("host", move.status().destination()));
   const std::vector<records::Vm> vms(move.vms().begin(), move.vms().end());
   for (const records::Vm& vm : vms) RETURN_IF_ERROR(check_vm(vm));
-  return check_group(move.status().source(), vms);
+  return check_group(move.status().source(), vms, kMaxMigrating);
 }
 
 Status validate(const api::Migration& status, const std::string& key) {

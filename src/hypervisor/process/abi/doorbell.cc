@@ -22,9 +22,9 @@ void Doorbell::ring() const {
   [[maybe_unused]] const ssize_t written = ::write(fd(), "!", 1);
 }
 
-void Doorbell::reset() const {
+void Doorbell::reset(int pipe) {
   std::array<char, 256> rings{};
-  while (::read(fd(), rings.data(), rings.size()) == ssize_t{rings.size()}) {
+  while (::read(pipe, rings.data(), rings.size()) == ssize_t{rings.size()}) {
   }
 }
 

@@ -16,7 +16,8 @@ class Doorbell {
 
   int fd() const { return pipe_.get(); }  // Readable once rung.
   void ring() const;
-  void reset() const;  // Call this before looking at what it rang for.
+  void reset() const { reset(fd()); }  // Call this before looking at what it rang for.
+  static void reset(int pipe);
 
  private:
   Fd pipe_;

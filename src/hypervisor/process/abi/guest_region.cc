@@ -29,18 +29,21 @@ constexpr size_t queue_offset(uint32_t pages) {
   return (page_table_end(pages) + kPageBytes - 1) / kPageBytes * kPageBytes;
 }
 
-constexpr size_t region_bytes(uint32_t pages) { return queue_offset(pages) + sizeof(ClientQueue); }
+constexpr size_t queue_end(uint32_t pages) { return queue_offset(pages) + sizeof(ClientQueue); }
+
+constexpr size_t annex_offset(uint32_t pages) { return (queue_end(pages) + 63) / 64 * 64; }
 
 }  // namespace
 
-Result<GuestRegion> GuestRegion::create(uint32_t pages, std::string_view boot) {
+Result<GuestRegion> GuestRegion::create(uint32_t pages, std::string_view boot, size_t annex_bytes) {
   if (pages == 0 || pages > kMaxGuestPages) {
     return invalid("a VM has 1 to {} pages, not {}", kMaxGuestPages, pages);
   }
   if (boot.size() > ControlBlock::kMaxBootBytes) {
     return invalid("a VM's command line has at most {} bytes", ControlBlock::kMaxBootBytes);
   }
-  ASSIGN_OR_RETURN(Fd fd, create_memory_file("caravan-guest", region_bytes(pages)));
+  const size_t bytes = annex_bytes == 0 ? queue_end(pages) : annex_offset(pages) + annex_bytes;
+  ASSIGN_OR_RETURN(Fd fd, create_memory_file("caravan-guest", bytes));
   ASSIGN_OR_RETURN(SharedFile file, SharedFile::map(std::move(fd)));
   auto* const control = new (file.at(0)) ControlBlock{.pages = pages};
   std::copy(boot.begin(), boot.end(), control->boot.begin());
@@ -52,8 +55,7 @@ Result<GuestRegion> GuestRegion::map(Fd fd) {
   const auto* const control = file.at<ControlBlock>(0);
   if (file.size() < sizeof(ControlBlock) ||
       control->layout_version != ControlBlock::kLayoutVersion ||
-      (file.size() != region_bytes(control->pages) &&
-       file.size() != page_table_end(control->pages))) {
+      (file.size() < queue_end(control->pages) && file.size() != page_table_end(control->pages))) {
     return invalid("the VM's shared memory was laid out by an incompatible version of Caravan");
   }
   const uint32_t pages = control->pages;
@@ -84,6 +86,10 @@ ClientQueue* GuestRegion::queue() const {
 
 std::span<std::byte, GuestRegion::kAgentAreaBytes> GuestRegion::agent_area() const {
   return std::span<std::byte, kAgentAreaBytes>(file_.at(kAgentAreaOffset), kAgentAreaBytes);
+}
+
+std::span<std::byte> GuestRegion::annex() const {
+  return std::span(file_.at(0), file_.size()).subspan(std::min(annex_offset(pages_), file_.size()));
 }
 
 }  // namespace caravan

@@ -29,13 +29,15 @@ enum GuestFd : int {
 
 // The shared memory of one guest:
 //
-//   | control block | the agent's area | dirty log | read set | page table | clients' queue |
+//   | control block | agent's area | dirty log | read set | page table | queue | annex |
+//
+// The annex, if there is one, holds the LineLog.
 class GuestRegion {
  public:
   static constexpr size_t kAgentAreaBytes = 64 * 1024;
 
   // Every page starts on the zero frame, and the gate starts closed.
-  static Result<GuestRegion> create(uint32_t pages, std::string_view boot);
+  static Result<GuestRegion> create(uint32_t pages, std::string_view boot, size_t annex_bytes = 0);
   static Result<GuestRegion> map(Fd file);
 
   int fd() const { return file_.fd(); }
@@ -48,6 +50,7 @@ class GuestRegion {
   ClientQueue* queue() const;  // Null in a region that an earlier release made.
   // What the agent must remember even if it is killed. It starts as zeros; the guest ignores it.
   std::span<std::byte, kAgentAreaBytes> agent_area() const;
+  std::span<std::byte> annex() const;
 
  private:
   GuestRegion(SharedFile file, uint32_t pages) : file_(std::move(file)), pages_(pages) {}

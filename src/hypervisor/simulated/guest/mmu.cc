@@ -19,10 +19,13 @@ std::byte* Mmu::writable(PageNumber page) {
   const Mapping mapping = table_.get(page);
   if (!mapping.writable || arena_.absent(mapping.frame)) return nullptr;
   note_use(page, arena_.read(mapping.frame));
+  if (read_set_.kept()) copy_page(arena_.read(mapping.frame), before_write_.data());
   return arena_.write(mapping.frame).data();
 }
 
 void Mmu::mark_written(PageNumber page) {
+  if (read_set_.kept())
+    line_log_[page] |= lines_that_differ(before_write_, arena_.read(table_.get(page).frame));
   if (dirty_log_.mark(page)) ++pages_dirtied_;
   unwritten_.erase(raw(page));
 }

@@ -7,6 +7,7 @@
 
 #include "hypervisor/memory/arena.h"
 #include "hypervisor/process/abi/guest_region.h"
+#include "hypervisor/simulated/guest/line_log.h"
 #include "hypervisor/simulated/guest/memory.h"
 
 namespace caravan {
@@ -15,6 +16,7 @@ namespace caravan {
 //
 // On loan, every use of a page is hashed until the guest has written it, and a read is given the
 // very bytes that were hashed. So a page that was sound at its first use cannot go bad unseen.
+// A page is also compared with what it was before each write, for the LineLog.
 class Mmu final : public Memory {
  public:
   Mmu(const GuestRegion& region, const Arena& arena)
@@ -22,6 +24,7 @@ class Mmu final : public Memory {
         table_(region.page_table()),
         dirty_log_(region.dirty_log()),
         read_set_(region.read_set()),
+        line_log_(region),
         pages_dirtied_(region.control().pages_dirtied) {}
 
   uint32_t pages() const { return table_.pages(); }
@@ -41,10 +44,12 @@ class Mmu final : public Memory {
   PageTable table_;
   DirtyLog dirty_log_;
   ReadSet read_set_;
+  LineLog line_log_;
   std::atomic<uint64_t>& pages_dirtied_;
   // The hashes of the read set's pages that are yet to be written.
   std::unordered_map<uint32_t, uint64_t> unwritten_;
   std::array<std::byte, kPageBytes> last_read_{};
+  std::array<std::byte, kPageBytes> before_write_{};
 };
 
 }  // namespace caravan

@@ -6,6 +6,7 @@
 
 #include "hypervisor/memory/arena.h"
 #include "hypervisor/process/abi/guest_region.h"
+#include "hypervisor/simulated/guest/line_log.h"
 #include "hypervisor/simulated/guest/twin.h"
 
 namespace caravan {
@@ -20,7 +21,7 @@ class FakeAgent {
       : origin(Origin::generated(pages, kTemplateSeed, 0)),
         arena(*Arena::map(*create_memory_file("frames", Arena::frames_file_bytes(2 * pages)),
                           *create_memory_file("ledger", Arena::flags_bytes(2 * pages)))),
-        region(*GuestRegion::create(pages, boot)) {
+        region(*GuestRegion::create(pages, boot, LineLog::kBytes)) {
     for (uint32_t page = 0; page < pages; ++page) {
       origin.load(page, arena.write(FrameId{1 + page}));
       table.set(PageNumber{page}, {.frame = FrameId{1 + page}});

@@ -1,9 +1,10 @@
-#include "migration/policy/planner.h"
+#include "migration/policy/wave_planner.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "migration/policy/testing.h"
+#include "migration/policy/tuning.h"
 
 namespace caravan::policy {
 namespace {
@@ -11,10 +12,10 @@ namespace {
 using Options = api::MigrationOptions;
 using enum Place;
 
-Planner planner_for(Mode mode, bool commit_each = false) { return {mode, commit_each}; }
+WavePlanner planner_for(Mode mode, bool commit_each = false) { return {mode, commit_each}; }
 
 // What a tick does.
-Guests plan(Planner& planner, Situation& now) {
+Guests plan(WavePlanner& planner, Situation& now) {
   planner.review(now);
   Guests due = planner.due(now);
   for (const GuestIndex guest : due) now.guests[guest].place = kAway;
@@ -27,7 +28,7 @@ GuestFigures writing(double writes_per_s, uint32_t backlog = 25'000) {
 
 GuestFigures lent(double writes_per_s) { return {.place = kAway, .writes_per_s = writes_per_s}; }
 
-TEST(Planner, LendsWhatTheWayBackCarries) {
+TEST(WavePlanner, LendsWhatTheWayBackCarries) {
   const struct {
     const char* what;
     Situation now;
@@ -48,7 +49,7 @@ TEST(Planner, LendsWhatTheWayBackCarries) {
   }
 }
 
-TEST(Planner, ChoosesAModeAndAWave) {
+TEST(WavePlanner, ChoosesAModeAndAWave) {
   const GuestFigures splitting{.by_heat = {25'000}, .writes_per_s = 500, .splits_per_s = 9};
   const Situation calm = situation({writing(90), writing(90)});
   const Situation busy = situation({writing(500), splitting});
@@ -70,7 +71,7 @@ TEST(Planner, ChoosesAModeAndAWave) {
       {"committing each", Options::AUTO, wild, Options::RELAY, guests({1}), true, true},
   };
   for (auto [what, asked, now, chosen, waiting, can_lend, commit_each] : kCases) {
-    Planner planner = planner_for(asked, commit_each);
+    WavePlanner planner = planner_for(asked, commit_each);
     if (!can_lend) now.staging = Staging::kNone;
     EXPECT_EQ(plan(planner, now), Guests{}) << what;
     EXPECT_EQ(planner.mode(), chosen) << what;
@@ -78,7 +79,7 @@ TEST(Planner, ChoosesAModeAndAWave) {
   }
 }
 
-TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
+TEST(WavePlanner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
   const struct {
     const char* what;
     Mode mode;
@@ -94,7 +95,10 @@ TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
       {"wasteful and short", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 210}, true},
       {"wasteful but long", Options::RELAY, {.by_heat = {3600}, .resends_per_s = 210}, false},
       {"short but thrifty", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 190}, false},
-      {"only the hottest", Options::RELAY, {.by_heat = {0, 0, 0, 0, 0, 0, 900}}, true},
+      {"only the hottest",
+       Options::RELAY,
+       {.by_heat = {0, 0, 0, 0, 0, 0, 900}, .resends_per_s = 210},
+       true},
       {"warm pages", Options::RELAY, {.by_heat = {0, 9000}}, false},
       {"the hottest, with too much work at stake",
        Options::RELAY,
@@ -102,17 +106,17 @@ TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
        false},
   };
   for (const auto& [what, mode, guest, due, shares] : kCases) {
-    Planner planner = planner_for(mode);
+    WavePlanner planner = planner_for(mode);
     Situation now = situation({guest});
     now.shares_left = shares;
     EXPECT_EQ(plan(planner, now).size(), due ? 1 : 0) << what;
   }
 }
 
-TEST(Planner, RationsAPreCopyThatDoesNotConvergeAndThenLetsTheLightestLeaveFirst) {
+TEST(WavePlanner, RationsAPreCopyThatDoesNotConvergeAndThenLetsTheLightestLeaveFirst) {
   Situation now = situation(
       {{.by_heat = {0, 5000}, .writes_per_s = 2e4}, {.by_heat = {0, 5000}, .writes_per_s = 1e4}});
-  Planner planner = planner_for(Options::PRECOPY);
+  WavePlanner planner = planner_for(Options::PRECOPY);
   const struct {
     std::optional<double> ration;
     Guests due;
@@ -127,9 +131,66 @@ TEST(Planner, RationsAPreCopyThatDoesNotConvergeAndThenLetsTheLightestLeaveFirst
   EXPECT_EQ(plan(planner, now), guests({0}));
 }
 
-TEST(Planner, BreaksUpTheLastWaveWhenTheWayBackClears) {
+Situation crowd(GuestFigures each, uint64_t footprint) {
+  Situation now = situation({each});
+  now.guests.resize(1000, now.guests.front());
+  now.footprint = footprint;
+  return now;
+}
+
+TEST(WavePlanner, PutsAsManyGuestsInAWaveAsAreSmallAndQuietTogether) {
+  for (const auto& [writes_per_s, size] : {std::pair(1, 20), {40, 5}, {300, 1}}) {
+    Situation now = crowd(writing(writes_per_s, 100), 100'000);
+    WavePlanner planner = planner_for(Options::AUTO);
+    plan(planner, now);
+    EXPECT_EQ(planner.waiting(now).size(), 1000 - size) << writes_per_s;
+  }
+}
+
+TEST(WavePlanner, SpreadsTheHandoversOfACrowdUnlessItStandsStill) {
+  for (const Staging staging : {Staging::kAmple, Staging::kNone}) {
+    Situation now = crowd(writing(1, 0), 0);
+    now.staging = staging;
+    WavePlanner planner = planner_for(Options::PRECOPY);
+    EXPECT_EQ(plan(planner, now).size(), staging == Staging::kNone ? 1000 : kMostHandoversInATick);
+    EXPECT_EQ(planner.due(now), Guests{});
+  }
+}
+
+TEST(WavePlanner, FillsTheLinkWithColdPagesOfTheNextGuestsWhileOnePauses) {
+  Situation now = situation({writing(500, 0), writing(500, 100), writing(500, 100)});
+  now.guests[GuestIndex{1}].by_heat = {60, 40};
+  WavePlanner planner = planner_for(Options::RELAY);
+  ASSERT_EQ(plan(planner, now), guests({0}));
+  now.guests[GuestIndex{0}].place = kLeaving;
+  EXPECT_EQ(planner.next_pages(now, 128),
+            (PageSources{PrivatePages{GuestIndex{1}, 0}, PrivatePages{GuestIndex{2}, 0}}));
+}
+
+TEST(WavePlanner, RelaysQuietGuestsIfALateAuditWouldLengthenTheDrain) {
+  for (const auto& [link, mode] : {std::pair(1e4, Options::PRECOPY), {1e6, Options::RELAY}}) {
+    Situation now = situation({writing(1, 1'000'000), writing(1, 1'000'000)});
+    now.link = {link};
+    WavePlanner planner = planner_for(Options::AUTO);
+    plan(planner, now);
+    EXPECT_EQ(planner.mode(), mode);
+  }
+}
+
+TEST(WavePlanner, LendsTheBusiestFirstOnASlowLinkAndLastOnAFastOne) {
+  for (const auto& [link, waits] : {std::pair(3e4, 0U), {7e5, 1U}}) {
+    Situation now = situation({{.by_heat = {25'000}, .writes_per_s = 200, .splits_per_s = 10},
+                               {.by_heat = {25'000}, .writes_per_s = 2500, .splits_per_s = 125}});
+    now.link = {link};
+    WavePlanner planner = planner_for(Options::RELAY);
+    plan(planner, now);
+    EXPECT_EQ(planner.waiting(now), guests({waits}));
+  }
+}
+
+TEST(WavePlanner, BreaksUpTheLastWaveWhenTheWayBackClears) {
   Situation now = situation({writing(500), writing(500)});
-  Planner planner = planner_for(Options::RELAY);
+  WavePlanner planner = planner_for(Options::RELAY);
   now.back = {100};
   plan(planner, now);
   EXPECT_EQ(planner.waiting(now), Guests{});
@@ -138,7 +199,7 @@ TEST(Planner, BreaksUpTheLastWaveWhenTheWayBackClears) {
   EXPECT_EQ(planner.waiting(now), guests({1}));
 }
 
-TEST(Planner, RecallsTheHeaviestGuestsWhileThatSavesWork) {
+TEST(WavePlanner, RecallsTheHeaviestGuestsWhileThatSavesWork) {
   const struct {
     const char* what;
     double back;
@@ -156,13 +217,13 @@ TEST(Planner, RecallsTheHeaviestGuestsWhileThatSavesWork) {
     Situation now = situation({lent(1000), lent(3000), lent(2000), writing(500, backlog)});
     now.back = {back};
     now.staging = staging;
-    Planner planner = planner_for(Options::RELAY);
+    WavePlanner planner = planner_for(Options::RELAY);
     for (int i = 1; i < kReviewsBeforeRecall; ++i) EXPECT_EQ(planner.review(now), Guests{}) << what;
     EXPECT_EQ(planner.review(now), expected) << what;
   }
 }
 
-TEST(Planner, JudgesLoansByWhatHasBeenMeasuredAndWhatGuestsWrite) {
+TEST(WavePlanner, JudgesLoansByWhatHasBeenMeasuredAndWhatGuestsWrite) {
   const struct {
     const char* what;
     double writes_per_s;
@@ -188,9 +249,9 @@ TEST(Planner, JudgesLoansByWhatHasBeenMeasuredAndWhatGuestsWrite) {
   }
 }
 
-TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
+TEST(WavePlanner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
   Situation now = situation({writing(500, 0)});
-  Planner planner = planner_for(Options::RELAY);
+  WavePlanner planner = planner_for(Options::RELAY);
   now.back = {1};
   EXPECT_EQ(plan(planner, now), Guests{});
   now.stuck_for = 31s;
@@ -198,9 +259,9 @@ TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
   EXPECT_FALSE(planner.lends(now));
 }
 
-TEST(Planner, IsNotMadeToWaitAfreshByAWayBackThatClearsForAMoment) {
+TEST(WavePlanner, IsNotMadeToWaitAfreshByAWayBackThatClearsForAMoment) {
   Situation now = situation({writing(500)});
-  Planner planner = planner_for(Options::RELAY);
+  WavePlanner planner = planner_for(Options::RELAY);
   for (const auto& [back, time] : {std::pair(1.0, 20s), {10'000, 1s}, {1, 20s}}) {
     EXPECT_TRUE(planner.lends(now));
     now.back = {back};
@@ -210,9 +271,9 @@ TEST(Planner, IsNotMadeToWaitAfreshByAWayBackThatClearsForAMoment) {
   EXPECT_FALSE(planner.lends(now));
 }
 
-TEST(Planner, GetsFirmerWhileItIsStuckUntilTheLinkGetsBetter) {
+TEST(WavePlanner, GetsFirmerWhileItIsStuckUntilTheLinkGetsBetter) {
   Situation now = situation({writing(500, 90'000)});
-  Planner planner = planner_for(Options::POSTCOPY);
+  WavePlanner planner = planner_for(Options::POSTCOPY);
   for (const Duration stuck_for : {11s, 0s}) {
     now.stuck_for = stuck_for;
     planner.review(now);
@@ -224,11 +285,11 @@ TEST(Planner, GetsFirmerWhileItIsStuckUntilTheLinkGetsBetter) {
   EXPECT_EQ(planner.mode(), Options::POSTCOPY);
 }
 
-TEST(Planner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
+TEST(WavePlanner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
   Situation now = situation({{.pages = 18'000'000}});
   now.footprint = 18'000'000;
   now.staging = Staging::kNone;
-  Planner planner = planner_for(Options::AUTO);
+  WavePlanner planner = planner_for(Options::AUTO);
   EXPECT_THAT(message_of(planner.check_stop(now, "no loan")),
               testing::HasSubstr("--max-stall 25s"));
   EXPECT_EQ(plan(planner, now), Guests{});
@@ -237,9 +298,9 @@ TEST(Planner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
   EXPECT_EQ(plan(planner, now), guests({0}));
 }
 
-TEST(Planner, FallsBackToPreCopyWhileTheWayBackIsTooSlowForLoans) {
+TEST(WavePlanner, FallsBackToPreCopyWhileTheWayBackIsTooSlowForLoans) {
   Situation now = situation({writing(500), writing(500)});
-  Planner planner = planner_for(Options::AUTO);
+  WavePlanner planner = planner_for(Options::AUTO);
   for (const double back : {300, 299, 10'000}) {
     now.back = {back};
     plan(planner, now);
@@ -247,26 +308,27 @@ TEST(Planner, FallsBackToPreCopyWhileTheWayBackIsTooSlowForLoans) {
   }
 }
 
-TEST(Planner, LendsAGuestAgainThatHasComeHome) {
+TEST(WavePlanner, LendsAGuestAgainThatHasComeHome) {
   Situation now = situation({writing(500, 0)});
-  Planner planner = planner_for(Options::RELAY);
+  WavePlanner planner = planner_for(Options::RELAY);
   EXPECT_EQ(plan(planner, now), guests({0}));
   EXPECT_EQ(plan(planner, now), Guests{});
   now.guests[GuestIndex{0}].place = kHome;
   EXPECT_EQ(plan(planner, now), guests({0}));
 }
 
-TEST(Planner, FollowsFaultsInEveryOtherMessage) {
+TEST(WavePlanner, FollowsFaultsInEveryOtherMessage) {
   Situation now = situation({{.place = kAway, .by_heat = {100}}});
   now.last_fault = {GuestIndex{0}, PageNumber{7}};
-  Planner planner = planner_for(Options::POSTCOPY);
+  WavePlanner planner = planner_for(Options::POSTCOPY);
+  planner.review(now);
   for (const bool follows : {true, false, true})
-    EXPECT_EQ(std::holds_alternative<Fault>(planner.next_pages(now, 10).front()), follows);
+    EXPECT_EQ(std::holds_alternative<Fault>(planner.next_pages(now, 10).at(0)), follows);
 }
 
-TEST(Planner, SaysNothingOfALinkThatItHasNotSeen) {
+TEST(WavePlanner, SaysNothingOfALinkThatItHasNotSeen) {
   Situation now = situation({writing(2000, 18'000)});
-  const Planner planner = planner_for(Options::PRECOPY);
+  const WavePlanner planner = planner_for(Options::PRECOPY);
   EXPECT_EQ(planner.time_left(now), 2s);
   now.link = {};
   EXPECT_EQ(planner.time_left(now), 0s);

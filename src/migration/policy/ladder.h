@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "migration/policy/situation.h"
+
+namespace caravan::policy {
+
+// Why a migration ends. Whenever its plan gets nowhere, it takes a firmer step. Only a link that
+// has become twice as fast takes it back. Should the last step not help, the protocol gives up.
+class Ladder {
+ public:
+  enum class Step {
+    kFree,  // As the mode says.
+    kSlow,  // All guests converge together, and may use up only part of the link.
+    kSlower,
+    kFetch,  // They leave with pages missing.
+    kStop,   // They go without a loan, as soon as that stop would be short enough.
+  };
+  struct Troubles {
+    bool diverges = false;     // A wave that has to converge has just had a setback.
+    bool loan_failed = false;  // A guest is home again after all had left.
+  };
+
+  void review(const Situation& now, Troubles troubles);
+  // Other guests have their turn. It does nothing while the migration is stuck.
+  void start_again(const Situation& now);
+
+  Step step() const { return step_; }
+  // How many pages a second the guests may add to the backlog, if there is a limit.
+  std::optional<double> ration(const Situation& now) const;
+
+ private:
+  Step step_ = Step::kFree;
+  double rate_at_step_ = 0;  // What the link's narrower direction carried then.
+};
+
+}  // namespace caravan::policy

@@ -1,0 +1,116 @@
+#include "migration/policy/model.h"
+
+#include <algorithm>
+
+#include "migration/policy/tuning.h"
+#include "migration/protocol/timing.h"
+
+namespace caravan::policy {
+namespace {
+
+// What the way back carries, in the pages that guests write at home.
+double capacity(const Situation& now) { return now.back.pages_per_s / now.back.cost; }
+
+// The share of the whole migration that the rest of these guests' copy takes.
+double share_left(const Situation& now, const Guests& guests) {
+  const double left_s = to_seconds(time_to_send(now, frames_of(now, guests)));
+  return left_s > 0 ? left_s / (to_seconds(now.watched) + left_s) : 0;
+}
+
+}  // namespace
+
+double frames_of(const Situation& now, const Guests& guests) {
+  uint64_t frames = 0;
+  for (const GuestIndex guest : guests) frames += now.guests[guest].backlog;
+  return static_cast<double>(frames);
+}
+
+double writes_of(const Situation& now, const Guests& guests) {
+  return now.total(&GuestFigures::writes_per_s, guests);
+}
+
+void sort_lightest_first(const Situation& now, Guests& guests) {
+  std::ranges::stable_sort(guests, {},
+                           [&](GuestIndex guest) { return now.guests[guest].writes_per_s; });
+}
+
+Duration time_to_send(const Situation& now, double frames) {
+  return frames > 0 ? from_seconds(frames / now.link.pages_per_s) : 0s;
+}
+
+Duration time_to_audit(double frames) { return from_seconds(frames / kAuditPagesPerS); }
+
+double negligible_frames(const Situation& now) {
+  return now.link.pages_per_s *
+         to_seconds(std::min(now.max_stall, kDefaultMaxStall) / kNegligiblePartOfStall);
+}
+
+Loans loans(const Situation& now) {
+  if (now.staging == Staging::kNone || now.round_trip > kLongestPathForLoans) return Loans::kNone;
+  if (now.back.measured) {
+    double needed = 0;
+    for (const GuestFigures& guest : now.guests)
+      needed += std::min(guest.writes_per_s, 1 / to_seconds(kStarvedTime));
+    if (now.back.pages_per_s < needed) return Loans::kStarved;
+    if (now.back.pages_per_s < kLeastReturnPagesPerS) return Loans::kBrief;
+  }
+  return now.staging == Staging::kAmple ? Loans::kLong : Loans::kBrief;
+}
+
+bool loans_pay(const Situation& now) {
+  const Guests home = now.at(Place::kHome);
+  const double frames = frames_of(now, home);
+  return writes_of(now, home) > kWaste * now.link.pages_per_s ||
+         time_to_audit(frames) > kDefaultMaxStall + kWaste * time_to_send(now, frames);
+}
+
+// What a second of its wait adds to the drain, for each page by which it would hold up the others.
+// Those that are better off waiting go the cheapest first, however much of them has been copied.
+double urgency(const Situation& now, GuestIndex guest) {
+  const GuestFigures& figures = now.guests[guest];
+  const double at_home = figures.splits_per_s / now.link.pages_per_s;
+  const double on_loan = figures.writes_per_s * to_seconds(kLentWriteTime);
+  return (at_home - on_loan) / (at_home > on_loan ? 1.0 + figures.backlog : 1.0);
+}
+
+Guests lendable(const Situation& now, const Guests& guests) {
+  if (loans(now) < Loans::kLong) return {};
+  Guests lightest = guests;
+  sort_lightest_first(now, lightest);
+  double room = (1 + kWorkAtStake) * capacity(now) - writes_of(now, now.departed());
+  std::erase_if(lightest,
+                [&](GuestIndex guest) { return (room -= now.guests[guest].writes_per_s) < 0; });
+  return lightest;
+}
+
+Guests excess(const Situation& now) {
+  if (share_left(now, now.at(Place::kHome)) <= kWorkAtStake) return {};
+  Guests lent = now.at(Place::kAway);
+  if (loans(now) < Loans::kLong) return lent;
+  double load = writes_of(now, lent);
+  if (load <= kUnbearableLoad * capacity(now)) return {};
+  sort_lightest_first(now, lent);
+  Guests heaviest;
+  for (; !lent.empty() && load > (1 + kWorkAtStake) * capacity(now); lent.pop_back()) {
+    load -= now.guests[lent.back()].writes_per_s;
+    heaviest.push_back(lent.back());
+  }
+  return heaviest;
+}
+
+bool affordable(const Situation& now, const Guests& wave) {
+  const double writes = writes_of(now, now.at(Place::kAway)) + writes_of(now, wave);
+  if (writes <= capacity(now)) return true;
+  const bool outrun = writes_of(now, now.guests.all()) > kOutrunning * now.link.pages_per_s;
+  return (1 - capacity(now) / writes) * share_left(now, wave) <=
+         (outrun ? kWorkAtStakeIfOutrun : kWorkAtStake);
+}
+
+Duration stop_time(const Situation& now, const Guests& guests) {
+  return time_to_send(now, (now.shares_left + frames_of(now, guests)) / kSureShare) +
+         time_to_audit(std::min(now.total(&GuestFigures::pages, guests),
+                                static_cast<double>(now.footprint))) +
+         2 * now.round_trip;
+}
+
+}  // namespace caravan::policy

@@ -1,0 +1,58 @@
+#pragma once
+
+// What a choice would cost, by a model of three rates: what the link carries, what the way back
+// carries, and what a host audits.
+//
+//   at home    A guest loses no work, but each page that it writes after the copy is sent again.
+//   on loan    Nothing is sent twice, but all that it writes takes the way back, and some of the
+//              hosts' time. If the way back is too small, lent guests lose work in proportion.
+//   lacking    On loan with pages missing, it may do no work at all until they have come.
+//   stopped    Without a loan, it stands still for the rest of its copy, its audit and the commit.
+//
+// These are plain functions of a Situation. The planners choose among them.
+
+#include "migration/policy/situation.h"
+
+namespace caravan::policy {
+
+// What the destination lacks of these guests.
+double frames_of(const Situation& now, const Guests& guests);
+double writes_of(const Situation& now, const Guests& guests);
+void sort_lightest_first(const Situation& now, Guests& guests);
+
+Duration time_to_send(const Situation& now, double frames);
+Duration time_to_audit(double frames);
+// So few are gone before anybody has waited for them.
+double negligible_frames(const Situation& now);
+
+// What the hosts and the way back allow, from the worst to the best.
+enum class Loans {
+  kNone,     // There are no frames for checkpoints, or no lease covers the path.
+  kStarved,  // The way back could not even carry what replies wait for.
+  kBrief,    // Only for the audit and the commit.
+  kLong,
+};
+Loans loans(const Situation& now);
+
+// Whether to keep all guests at home until the end would lengthen the drain noticeably, by the
+// pages that are sent twice or by an audit that cannot begin before then.
+bool loans_pay(const Situation& now);
+
+// The order that ends soonest takes the highest first. It is negative for a guest whose loan costs
+// the hosts more than its wait costs the link, so on a fast link the busiest go last.
+double urgency(const Situation& now, GuestIndex guest);
+
+// As many of these guests as the way back has room for, the lightest first.
+Guests lendable(const Situation& now, const Guests& guests);
+
+// The lent guests that it has no room for, the heaviest first. Near the end there are none.
+Guests excess(const Situation& now);
+
+// Whether the guests would keep the work that they are promised, if this wave joined those on loan
+// now. Until its last page has come, they would all write only what the way back carries.
+bool affordable(const Situation& now, const Guests& wave);
+
+// How long these guests would stand still if they were handed over now without a loan.
+Duration stop_time(const Situation& now, const Guests& guests);
+
+}  // namespace caravan::policy

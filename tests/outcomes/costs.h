@@ -1,0 +1,44 @@
+#pragma once
+
+// What guests cost the two hosts of a drain, in time that computing does not otherwise take here.
+
+#include "sim/world.h"
+
+namespace caravan::sim {
+
+// Round figures for a host of 16 processors; journal/planner.md says where they come from.
+struct Prices {
+  Duration start = 500us;  // Of a guest's process. They start one after another.
+  // These take a host's lock, and so hold up each other.
+  Duration handover = 100us;
+  Duration checkpoint = 10us;
+  Duration checkpoint_page = 2us;
+  // An audit keeps the host's workers for this long, for each of its guest's pages.
+  Duration audited_page = 30ns;
+};
+
+// Makes the hosts' threads take the time that their work would. It must last as long as the World.
+class Costs final : Tap {
+ public:
+  Costs(Machine& source, Machine& destination, const Move& move, Prices prices = {});
+
+ private:
+  struct Host {
+    Machine& machine;
+    Time locked_until{};
+    Time auditing_until{};
+  };
+
+  void sent(const Crossing& message) override;
+  void consumed(const Crossing& message) override;
+  void charge(Host& host, const wire::Header& header);
+  void start_guests();
+
+  World& world_;
+  const Move& move_;
+  const Prices prices_;
+  Host source_;
+  Host destination_;
+};
+
+}  // namespace caravan::sim

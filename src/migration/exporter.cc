@@ -334,6 +334,7 @@ Status Exporter::fetch(const wire::Fetch& fetch) {
     for (const uint32_t number : list.pages()) {
       const PageNumber page{number};
       if (sender_.is_shared(guest, page)) ++shared_fetches_;
+      sender_.hurry(guest, page);
       fetched_.emplace_back(guest, page);
       situation_.last_fault = {guest, page};
     }

@@ -61,7 +61,20 @@ def with_slower_growth(text):
     return re.sub(r"\[\[guests]]\n(.+\n)+", slowed, text)
 
 
-@pytest.mark.parametrize("scenario", sorted(SCENARIOS.glob("*.toml")), ids=lambda path: path.stem)
+# These are for measuring, and too large to run in every way.
+LARGE = ("counters", "crowd", "dense", "herd", "packed", "sandboxes", "touching")
+USUAL = [path for path in sorted(SCENARIOS.glob("*.toml")) if path.stem not in LARGE]
+
+
+@pytest.mark.parametrize("name", ["counters", "dense", "touching"])
+def test_a_large_scenario_commits_at_a_small_scale(name, tmp_path):
+    (path := tmp_path / f"{name}.toml").write_text(
+        with_room_to_grow((SCENARIOS / f"{name}.toml").read_text()).replace("512GiB", "1024GiB")
+    )
+    assert_as_expected(Cli()("bench", path, "--scale", "1/1024"), path)
+
+
+@pytest.mark.parametrize("scenario", USUAL, ids=lambda path: path.stem)
 def test_each_scenario_ends_as_it_expects(scenario, way, tmp_path):
     """A small scale shrinks the room to spare, but not the rate of growth. So a group that must
     commit would race the machine, and it moves twice: with all its growth, and within its cap.

@@ -12,6 +12,7 @@ namespace caravan {
 struct NumberRun {
   static NumberRun of(uint32_t n) { return {n / 64, uint64_t{1} << n % 64}; }
   bool empty() const { return bits == 0; }
+  bool contains(uint32_t n) const { return n / 64 == index && (bits >> n % 64 & 1) != 0; }
   uint32_t count() const { return std::popcount(bits); }
   uint32_t last() const { return index * 64 + 63 - std::countl_zero(bits); }
   // Removes and returns the least.

@@ -99,6 +99,20 @@ std::shared_ptr<Selection> Packer::take() {
   return selection;
 }
 
+void Packer::hurry(GuestIndex guest, PageNumber page, std::optional<ShareId> share) {
+  const auto has_share = [&](NumberRun run) { return share && run.contains(raw(*share)); };
+  const auto has_page = [&](const auto& run) {
+    return run.first == guest && run.second.contains(raw(page));
+  };
+  const MutexLock lock(mutex_);
+  const auto found = std::ranges::find_if(queue_, [&](const auto& selection) {
+    return std::ranges::any_of(selection->shares, has_share) ||
+           std::ranges::any_of(selection->pages, has_page) ||
+           std::ranges::count(selection->undone, std::pair(guest, page)) > 0;
+  });
+  if (found != queue_.end()) std::rotate(queue_.begin(), found, std::next(found));
+}
+
 size_t Packer::queued() const {
   const MutexLock lock(mutex_);
   return queue_.size();

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -44,6 +45,9 @@ class Packer {
 
   void enqueue(std::vector<std::shared_ptr<Selection>> selections);
   std::shared_ptr<Selection> take();  // Null if there is none.
+  // A guest waits for this page, or for the share that it maps. If that is in the queue, it goes
+  // next.
+  void hurry(GuestIndex guest, PageNumber page, std::optional<ShareId> share);
   size_t queued() const;
   void clear();
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-
 namespace caravan {
 
 Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
@@ -179,6 +178,14 @@ void Sender::seek(GuestIndex guest, PageNumber page) {
   backlogs_[guest].seek(page);
   const FramesLocked locked(store_);
   if (const std::optional<ShareId> share = share_at(guest, page)) share_cursor_ = raw(*share);
+}
+
+void Sender::hurry(GuestIndex guest, PageNumber page) {
+  const std::optional<ShareId> share = [&] {
+    const FramesLocked locked(store_);
+    return share_at(guest, page);
+  }();
+  packer_->hurry(guest, page, share);
 }
 
 uint64_t Sender::frames_left() const {

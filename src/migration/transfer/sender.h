@@ -94,6 +94,7 @@ class Sender {
 
   const Backlog& backlog(GuestIndex guest) const { return backlogs_[guest]; }
   void seek(GuestIndex guest, PageNumber page);
+  void hurry(GuestIndex guest, PageNumber page);  // If it has been chosen, it is packed next.
   bool is_shared(GuestIndex guest, PageNumber page) const;
   uint32_t shares_left() const { return unsent_shares_.count(); }
   uint64_t frames_left() const;

@@ -80,7 +80,7 @@ PageTable GuestRegion::page_table() const {
 }
 
 ClientQueue* GuestRegion::queue() const {
-  return file_.size() == region_bytes(pages_) ? file_.at<ClientQueue>(queue_offset(pages_))
+  return file_.size() >= queue_end(pages_) ? file_.at<ClientQueue>(queue_offset(pages_))
                                               : nullptr;
 }
 

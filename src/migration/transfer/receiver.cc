@@ -134,7 +134,7 @@ void Receiver::prefault_tables(GuestIndex guest) {
   host_.environment().unlocked([&, &memory = group_[guest]->memory()] {
     memory.warm_up();
     MutexLock lock(state.mutex);
-    const std::span stamps = state.stamps.slots().first(memory.memory_pages());
+    const std::span stamps = state.stamps.slots().first(memory.pages());
     lock.unlock();
     prefault(stamps);
   });

@@ -115,7 +115,8 @@ void Borrower::queue_if_due(GuestIndex guest, Instant now) {
   Guest& state = guests_[guest];
   if (state.loan == 0 || (!state.due_at && !needs_checkpoint(guest, now))) return;
   // One that nobody waits for lets others pass, though not for so long that its loan would end.
-  const bool awaited = state.last || state.repeat || group_[guest]->lending()->queue().has_replies(state.replied_at_checkpoint);
+  const bool awaited = state.last || state.repeat ||
+                       group_[guest]->lending()->queue().has_replies(state.replied_at_checkpoint);
   const Instant turn_at = awaited ? now : now + std::min<Duration>(max_stall_, kLeaseSlack);
   if (state.due_at && state.turn_at <= turn_at) return;
   line_.erase({std::exchange(state.turn_at, turn_at), guest});

@@ -155,7 +155,7 @@ class Borrower {
   Rota polling_;
   std::vector<GuestIndex> polled_;  // They need not ring, since the lane is about to look at them.
   Rota crediting_;
-  std::vector<GuestIndex> to_credit_;  // Lent or acknowledged since the credit was last shared.
+  std::vector<GuestIndex> to_credit_;    // Lent or acknowledged since the credit was last shared.
   std::map<GuestIndex, uint32_t> kept_;  // With their loans, until their last replies are sent.
   std::deque<std::pair<Instant, wire::Excerpts>> last_replies_;  // With when they were.
 

@@ -256,7 +256,7 @@ std::string WavePlanner::strategy(const Situation& now) const {
                        now.staging == Staging::kNone
                            ? "the source lacks the frames for a loan, or its VMs cannot be lent"
                        : now.clients_outrun_link ? "clients ask for more than a loan can carry"
-                           : "loans do not work on this link");
+                                                 : "loans do not work on this link");
   }
   if (mode_ == Options::POSTCOPY) return "VMs run on loan while their memory follows";
   const std::string load =

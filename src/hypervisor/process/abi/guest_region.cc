@@ -80,8 +80,7 @@ PageTable GuestRegion::page_table() const {
 }
 
 ClientQueue* GuestRegion::queue() const {
-  return file_.size() >= queue_end(pages_) ? file_.at<ClientQueue>(queue_offset(pages_))
-                                              : nullptr;
+  return file_.size() >= queue_end(pages_) ? file_.at<ClientQueue>(queue_offset(pages_)) : nullptr;
 }
 
 std::span<std::byte, GuestRegion::kAgentAreaBytes> GuestRegion::agent_area() const {

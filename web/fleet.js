@@ -5,7 +5,7 @@ import { found, searchBox } from "./filter.js";
 import { byName, bytes, count, duration, frames, labelsOf } from "./format.js";
 import { number, percent, sum } from "./format.js";
 import { migrationTable } from "./history.js";
-import { isRunning, progressBar, record, shownState } from "./migration.js";
+import { isRunning, progressBar, shownState } from "./migration.js";
 import { bar, card, heading, hostHref, legend, memoryUses, migrationHref } from "./parts.js";
 import { pill, stats } from "./parts.js";
 import { rollCard } from "./roll.js";
@@ -13,11 +13,7 @@ import { rollCard } from "./roll.js";
 const MOST_CARDS = 24; // More hosts than this become small tiles.
 const MOST_LARGE_TILES = 300;
 
-export async function load(get) {
-  const overview = await get("overview");
-  overview.migrations.filter(isRunning).forEach(record);
-  return overview;
-}
+export const load = (get) => get("overview");
 
 export function draw({ hosts, migrations, rolls, only_host }) {
   const running = migrations.filter(isRunning).sort((a, b) => b.in_doubt - a.in_doubt);

@@ -1,17 +1,15 @@
 // One migration, live or ended.
 
-import { throughputChart } from "./chart.js";
 import { h } from "./dom.js";
 import { byName, bytes, count, duration, number, rate, time, words } from "./format.js";
 import { bar, card, heading, hostLink, legend, memory, route, stats, table } from "./parts.js";
+import { timelineCard } from "./timeline.js";
 
 const PHASES = ["admitting", "copying", "lent", "auditing", "committing", "releasing"];
 // A migration that goes well is never suspended, and unconfirmed only for a moment, so those are
 // no steps.
 const UNFINISHED = [...PHASES, "suspended", "unconfirmed", "unknown"];
 const GUEST_PHASES = ["waiting", "copying", "handed_over", "verified", "kept", "settled"];
-const MOST_SAMPLES = 1200;
-const samplesById = new Map();
 
 export const isRunning = (status) => UNFINISHED.includes(status.state);
 export const shownState = (status) => (status.in_doubt ? "in_doubt" : status.state);
@@ -31,20 +29,9 @@ export function warnings(status) {
     .map(([field, tell]) => tell(status[field].join(", ")));
 }
 
-// The agents keep no history, so the chart is of what this page has seen.
-export function record(status) {
-  const { id, state, seconds, rate_bytes_per_s: sent, dirty_bytes_per_s: dirtied } = status;
-  let samples = samplesById.get(id) ?? [];
-  if (state === "admitting" || !(seconds > (samples.at(-1)?.seconds ?? 0))) return;
-  samples.push({ seconds, sent, dirtied, back: status.reverse_rate_bytes_per_s });
-  if (samples.length > MOST_SAMPLES) samples = samples.filter((_, i) => i % 2 === 0);
-  samplesById.set(id, samples);
-}
-
 export async function load(get, id) {
   const status = await get(`migrations/${id}`);
   if (!isRunning(status)) return { status, ends: [] };
-  record(status);
   // Either may be down, and an agent's own page knows only one of them.
   const ask = (name) => get(`hosts/${name}`).catch(() => null);
   const ends = await Promise.all([status.source, status.destination].map(ask));
@@ -54,7 +41,6 @@ export async function load(get, id) {
 export function draw({ status, ends }) {
   const origin = `started by ${status.started_by}, ${time(status.started_unix_ms)}`;
   const about = [h("code", status.id), ` · ${count(status.vms.length, "VM")} · ${origin}`];
-  const samples = samplesById.get(status.id) ?? [];
   const hostCard = (end) => card(["Memory of ", hostLink(end.host.name)], null, memory(end));
   const top = [
     heading(route(status), shownState(status), about),
@@ -70,7 +56,8 @@ export function draw({ status, ends }) {
     isRunning(status) && card("Progress", steps(status), progress(status)),
     h(
       "div.columns",
-      samples.length > 0 ? throughput(status, samples) : account(status),
+      status.timeline && timelineCard(status.timeline),
+      !isRunning(status) && account(status),
       card("VMs", null, guests(status)),
       ends.map(hostCard),
       samples.length > 0 && !isRunning(status) && account(status),
@@ -112,21 +99,10 @@ const progress = (status) => [
     "div.caption",
     h("span", status.strategy),
     h("span", status.vms_throttled > 0 && `${count(status.vms_throttled, "VM")} slowed`),
+    h("span", status.rate_bytes_per_s > 0 && rate(status.rate_bytes_per_s)),
     h("span", `${bytes(status.remaining_bytes)} to go`),
   ),
 ];
-
-const throughput = (status, samples) =>
-  card(
-    "Throughput",
-    null,
-    throughputChart(samples),
-    legend([
-      ["shared", [h("b", rate(status.rate_bytes_per_s)), " sent"]],
-      ["reserved", [h("b", rate(status.dirty_bytes_per_s)), " added by VMs' writes"]],
-      ["lent", [h("b", rate(status.reverse_rate_bytes_per_s)), " coming back"]],
-    ]),
-  );
 
 const account = (status) =>
   card(

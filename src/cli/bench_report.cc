@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/units.h"
+#include "cli/bench_time.h"
 #include "cli/table.h"
 
 namespace caravan {
@@ -21,6 +22,7 @@ Json json_of(const Experience& experience) {
 
 Json json_of(const HostFigures& host) {
   return {{"agent_cores", host.usage.cores},
+          {"agent_processor_seconds", to_seconds(host.usage.processor_time)},
           {"agent_peak_anonymous_bytes", host.usage.peak_anonymous_bytes},
           {"memory_cap_bytes", host.after.memory_cap_bytes()},
           {"frames_peak", host.after.frames_peak()},
@@ -78,9 +80,10 @@ std::string describe_drain(const BenchOptions& options, const BenchResult& resul
 }
 
 std::string describe_footprint(const BenchResult& result) {
-  return fmt::format("{}, or {} without sharing{}", format_bytes(result.footprint.bytes),
+  return fmt::format("{}, or {} without sharing{}{}", format_bytes(result.footprint.bytes),
                      format_bytes(result.footprint.unshared_bytes),
-                     result.floor ? "; floor " + format_duration(*result.floor) : "");
+                     result.floor ? "; floor " + format_duration(*result.floor) : "",
+                     result.bare_time ? "; bare copy " + format_duration(*result.bare_time) : "");
 }
 
 std::string describe_wire(const BenchResult& result) {
@@ -106,9 +109,13 @@ std::string describe(const Experience& experience) {
       kept.min * 100, kept.worst_guest);
 }
 
-std::string describe(const HostFigures& host) {
+std::string describe(const HostFigures& host, uint64_t footprint_bytes) {
+  const double gibibytes = static_cast<double>(footprint_bytes) / kGiB;
   return fmt::format(
-      "agent {:.2f} cores and {}; frames up to {} of {}, arena {}", host.usage.cores,
+      "agent {:.2f} cores{} and {}; frames up to {} of {}, arena {}", host.usage.cores,
+      gibibytes == 0
+          ? ""
+          : fmt::format(" ({:.2f} s a GiB)", to_seconds(host.usage.processor_time) / gibibytes),
       format_bytes(host.usage.peak_anonymous_bytes), format_frames(host.after.frames_peak()),
       format_bytes(host.after.memory_cap_bytes()), format_bytes(host.usage.peak_store_bytes));
 }
@@ -116,10 +123,12 @@ std::string describe(const HostFigures& host) {
 std::string main_figures(const BenchResult& result) {
   if (result.migration.state() == api::Migration::REFUSED) return "refused, with no frame sent";
   const auto& [waits, kept] = result.in_drain;
-  const std::string speed = result.over_floor()
-                                ? fmt::format("over floor {:.3f}", *result.over_floor())
-                                : fmt::format("{} after {}", enum_name(result.migration.state()),
-                                              format_duration(result.drain_time));
+  std::string speed = result.over_floor()
+                          ? fmt::format("over floor {:.3f}", *result.over_floor())
+                          : fmt::format("{} after {}", enum_name(result.migration.state()),
+                                        format_duration(result.drain_time));
+  if (const auto over = result.over_limit(); over && result.bare_time)
+    speed += fmt::format(" | over limit {:.2f}", *over);
   return fmt::format("{} | stall {:.1f} ms worst, {:.1f} median | work kept {:.1f}%{}", speed,
                      waits.max_stall_ms, waits.median_stall_ms, kept.min * 100,
                      result.shaped_by_kernel ? "" : " | paced in process");
@@ -151,6 +160,9 @@ Json bench_json(const ScenarioFlags& flags, const BenchOptions& options,
                {"drain_seconds", to_seconds(result.drain_time)},
                {"floor_seconds", result.floor ? Json(to_seconds(*result.floor)) : Json()},
                {"over_floor", result.over_floor() ? Json(*result.over_floor()) : Json()},
+               {"limit_seconds", result.limit() ? Json(to_seconds(*result.limit())) : Json()},
+               {"over_limit", result.over_limit() ? Json(*result.over_limit()) : Json()},
+               {"time", result.time_table ? time_json(*result.time_table) : Json()},
                {"late_client_ms", to_milliseconds(result.late_client_wait)},
                {"stolen_cores", result.stolen_cores},
                {"wire_bytes", result.traffic.sent_bytes},
@@ -187,7 +199,8 @@ std::string bench_text(const ScenarioFlags& flags, const BenchOptions& options,
   rows.push_back({"in the drain", describe(result.in_drain)});
   rows.push_back({"late clients", fmt::format("answered within {:.1f} ms at the old addresses",
                                               to_milliseconds(result.late_client_wait))});
-  for (const HostFigures& host : result.hosts) rows.push_back({host.after.name(), describe(host)});
+  for (const HostFigures& host : result.hosts)
+    rows.push_back({host.after.name(), describe(host, result.footprint.bytes)});
   if (result.stolen_cores >= 0.01)
     rows.push_back(
         {"machine", fmt::format("{:.2f} cores stolen by its hypervisor", result.stolen_cores)});
@@ -197,7 +210,8 @@ std::string bench_text(const ScenarioFlags& flags, const BenchOptions& options,
   rows.push_back(
       {"verified", fmt::format("{} pages, their sharing, and both hosts' accounts, in {}",
                                result.pages_checked, format_duration(result.verification_time))});
-  return format_table(rows) + main_figures(result) + "\n";
+  const std::string time = result.time_table ? time_text(*result.time_table, result.migration) : "";
+  return format_table(rows) + time + main_figures(result) + "\n";
 }
 
 }  // namespace caravan

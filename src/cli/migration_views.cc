@@ -9,6 +9,7 @@
 #include "base/json/json.h"
 #include "base/units.h"
 #include "cli/table.h"
+#include "cli/timeline_view.h"
 #include "control/client/unsettled.h"
 #include "registry/registry.h"
 
@@ -190,6 +191,7 @@ std::string format_list(const std::vector<Migration>& migrations) {
 }
 
 std::string format_details(const Migration& status) {
+  const std::string timeline = format_timeline(status.timeline());
   std::vector<Row> rows = {
       {"id", status.id()},
       {"state", enum_name(status.state()) + (status.in_doubt() ? ", in doubt" : "")},
@@ -226,7 +228,7 @@ std::string format_details(const Migration& status) {
     rows.push_back({"figures", absence_of_figures(status)});
   }
   std::erase_if(rows, [](const Row& row) { return row[1].empty(); });
-  return format_table(rows);
+  return format_table(rows) + timeline;
 }
 
 std::string format_progress(const Migration& status, size_t bar_cells) {

@@ -119,6 +119,10 @@ void Report::follow(GuestIndex guest) {
     stalls_.hand_over(guest, lent->loan, source_.now());
     if (lent->has_leave) given_leave_.insert(guest);
     if (!lent->has_leave) given_leave_.erase(guest);
+    away_.insert(guest);
+  } else if (away_.erase(guest) > 0 && !is<Gone>(loan) && !state_.facts.trouble &&
+             !at_end(state_.commit)) {
+    heard_.set_recalls(heard_.recalls() + 1);
   }
   if (is<Recalling, Reconciling, Home, Ahead>(loan)) {
     if (const auto wait = waits_with_leave_.extract(guest))

@@ -69,6 +69,7 @@ class Report {
   RateMeter reverse_rate_{1s};
   std::optional<std::string> paused_by_;
   std::optional<Instant> asking_etcd_since_;
+  std::set<GuestIndex> away_;
   std::optional<Instant> leave_stands_since_;    // With a link.
   std::set<GuestIndex> given_leave_;             // In their latest loans.
   std::map<GuestIndex, Span> waits_with_leave_;  // The longest, which counts if it comes home.

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import termios
+from unittest.mock import ANY
 
 import pytest
 from harness import (
@@ -35,7 +36,8 @@ def test_json_has_the_fields_of_the_interface(cluster, herd, mode):
     status = cluster.cli(*DRAIN, *mode)
     of_the_host = ("source_empty", "remaining_vms", "inbound_migrations", "lost_vms")
     assert [status.pop(field) for field in of_the_host] == [True, [], [], []]
-    assert cluster.cli("migration", "list") == [status] == [cluster.migration(status["id"])]
+    assert cluster.migration(status["id"]) == status
+    assert cluster.cli("migration", "list") == [status | {"timeline": ANY}]
     assert (status["state"], status["source"], status["destination"]) == ("committed", "a", "b")
     assert status["mode"] in (("precopy", "postcopy", "relay") if "auto" in mode else mode)
     assert (status["vms"], status["committed_vms"], status["reason"]) == (herd, herd, "")

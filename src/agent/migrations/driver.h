@@ -41,6 +41,9 @@ class Driver {
 
   // Over all of its links.
   std::optional<Carrier::Traffic> traffic() const REQUIRES(host_lock);
+  Carrier::Bottleneck bottleneck() const REQUIRES(host_lock) {
+    return link_ ? link_->bottleneck() : Carrier::Bottleneck::kPath;
+  }
 
   // Calls `attempt` until etcd gives an answer of any kind.
   Status insist(const std::function<Status()>& attempt) const;

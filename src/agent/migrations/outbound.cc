@@ -320,6 +320,7 @@ void Outbound::publish() {
     status.set_wire_bytes(traffic->sent);
     status.set_reverse_wire_bytes(traffic->received);
   }
+  board_.note(driver_.bottleneck());
   if (source_->finished() && !is_final(state)) {
     leave_unconfirmed(status);
     unheard_end_ = status;

@@ -4,6 +4,8 @@
 
 #include "base/clock.h"
 #include "base/mutex.h"
+#include "migration/timeline.h"
+#include "migration/transport/carrier.h"
 #include "proto/model.pb.h"
 
 namespace caravan {
@@ -24,13 +26,17 @@ class StatusBoard {
   }
   // Waits until the status has changed from `seen`, or for a fifth of a second.
   api::Migration next_status(const api::Migration& seen) const;
-  // It logs a new state.
+  // It is taken to have held since the last status, if pages were being sent then.
+  void note(Carrier::Bottleneck bottleneck);
+  // It logs a new state, and adds the timeline.
   void post(api::Migration status);
 
  private:
   mutable Mutex mutex_;
   mutable std::condition_variable changed_;
   api::Migration status_ GUARDED_BY(mutex_);
+  Carrier::Bottleneck bottleneck_ GUARDED_BY(mutex_) = Carrier::Bottleneck::kSender;
+  Timeline timeline_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

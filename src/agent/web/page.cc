@@ -33,6 +33,7 @@ Json summaries_of(std::vector<api::Migration> migrations) {
     status.clear_vms();
     status.clear_committed_vms();
     status.clear_guests();
+    status.clear_timeline();
     summaries.emplace_back(as_json(status))["vm_count"] = vms;
   }
   return summaries;

@@ -11,9 +11,11 @@ using Field = google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 using google::protobuf::Reflection;
 
-// A migration that has been timed leaves its stall out if it does not know it.
-bool is_unknown_stall(const Message& message, const Field& field) {
+// A migration may lack its timeline, and one that has been timed may not know its stall.
+bool is_left_out(const Message& message, const Field& field) {
   const Reflection& reflection = *message.GetReflection();
+  if (field.full_name() == "caravan.api.Migration.timeline")
+    return !reflection.HasField(message, &field);
   return field.full_name() == "caravan.api.Migration.stall_ms" &&
          !reflection.HasField(message, &field) &&
          reflection.HasField(message, field.containing_type()->FindFieldByName("seconds"));
@@ -47,7 +49,7 @@ Json value_of(const Message& message, const Field& field, int index = 0) {
       return enum_name(*field.enum_type(),
                        get(&Reflection::GetEnumValue, &Reflection::GetRepeatedEnumValue));
     case Field::CPPTYPE_MESSAGE:
-      if (is_unknown_stall(message, field)) return nullptr;
+      if (is_left_out(message, field)) return nullptr;
       return as_json(field.is_repeated() ? reflection.GetRepeatedMessage(message, &field, index)
                                          : reflection.GetMessage(message, &field));
   }

@@ -167,8 +167,10 @@ Result<std::vector<api::Migration>> list_migrations(const Client& client,
                                                     const MigrationFilter& filter) {
   ASSIGN_OR_RETURN(const auto entries, client.registry().migrations(filter));
   return map_in_parallel(entries, [&](const MigrationEntry& entry) {
-    return entry.open ? current_status(client, entry)
-                      : with_quarantine_checked(client, entry.record.status());
+    api::Migration status = entry.open ? current_status(client, entry)
+                                       : with_quarantine_checked(client, entry.record.status());
+    status.clear_timeline();
+    return status;
   });
 }
 

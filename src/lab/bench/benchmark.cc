@@ -6,6 +6,7 @@
 #include "base/process.h"
 #include "base/units.h"
 #include "control/client/migrations.h"
+#include "lab/bench/bare_copy.h"
 #include "lab/bench/late_client.h"
 #include "lab/bench/outcome_check.h"
 #include "lab/bench/process_stats.h"
@@ -67,6 +68,21 @@ Result<std::unique_ptr<ClientCrowd>> start_clients(const Testbed& testbed) {
     return ok();
   }));
   return clients;
+}
+
+// In bytes a second, while the guests are still paused. On a slower link the floor is the limit.
+Result<std::optional<double>> measure_machine(const Testbed& testbed,
+                                              const BenchObserver& observer) {
+  constexpr double kFastBitsPerS = 10e9;
+  constexpr uint64_t kMostBytes = 4 * kGiB;
+  const LinkShape link = shape_of(testbed.options().scenario.link);
+  if (testbed.network() == nullptr || link.impairment.any() ||
+      (link.bits_per_s > 0 && link.bits_per_s < kFastBitsPerS))
+    return std::nullopt;
+  observer.on_stage("Timing a bare copy");
+  // It needs no more memory than the destination is about to.
+  const uint64_t bytes = std::min(testbed.destination().cap_bytes / 4, kMostBytes);
+  return bare_copy_bytes_per_s(*testbed.network(), bytes, !testbed.options().insecure);
 }
 
 // From running guests to verified figures.
@@ -146,6 +162,7 @@ class Trial {
     ASSIGN_OR_RETURN(const api::Migration first, testbed_.source().agent.start_migration(request));
     ASSIGN_OR_RETURN(result_.migration, watch_migration(testbed_.client(), first, on_status));
     result_.traffic = meter.traffic();
+    if (result_.committed()) result_.time_table = meter.course().table();
     result_.stolen_cores = meter.stolen_cores();
     for (size_t i = 0; i < result_.hosts.size(); ++i) result_.hosts[i].usage = meter.usage_of(i);
     return metering;
@@ -207,11 +224,14 @@ Result<BenchResult> run_benchmark(const BenchOptions& options, const BenchObserv
   observer.on_stage("Starting the hosts and their VMs");
   ASSIGN_OR_RETURN(const std::unique_ptr<Testbed> testbed, Testbed::start(options));
   ASSIGN_OR_RETURN(const Baseline baseline, take_baseline(*testbed));
+  ASSIGN_OR_RETURN(const std::optional<double> bare_rate, measure_machine(*testbed, observer));
   observer.on_stage("Measuring at rest");
   RETURN_IF_ERROR(testbed->resume_vms());
   ASSIGN_OR_RETURN(const std::unique_ptr<ClientCrowd> clients, start_clients(*testbed));
   Result<BenchResult> result = Trial(*testbed, baseline, *clients, observer).run();
   if (!result.ok()) RETURN_IF_ERROR(testbed->check_agents_live());
+  if (result.ok() && bare_rate)
+    result->bare_time = from_seconds(static_cast<double>(result->footprint.bytes) / *bare_rate);
   return result;
 }
 

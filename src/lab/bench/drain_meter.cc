@@ -29,11 +29,36 @@ Result<DrainMeter::Sample> DrainMeter::take_sample(const api::Migration& status)
   for (size_t i = 0; i < sample.agents.size(); ++i) {
     const BenchHost& host = testbed_.hosts()[i];
     ASSIGN_OR_RETURN(sample.agents[i].processor_time, processor_time(host.pid));
+    ASSIGN_OR_RETURN(sample.agents[i].kernel_time, kernel_time(host.pid));
+    // A thread that has ended keeps its last reading.
+    sample.agents[i].queued_times = queued_times(host.pid);
+    sample.agents[i].queued_times.insert(last_.agents[i].queued_times.begin(),
+                                         last_.agents[i].queued_times.end());
+    sample.agents[i].disk_bytes = disk_bytes(host.pid);
     ASSIGN_OR_RETURN(sample.agents[i].anonymous_bytes, anonymous_bytes(host.pid));
     ASSIGN_OR_RETURN(sample.agents[i].store_bytes, host.store_bytes());
   }
   ASSIGN_OR_RETURN(sample.stolen, stolen_time());
+  ASSIGN_OR_RETURN(sample.idle, idle_time());
   return sample;
+}
+
+Moment DrainMeter::moment_of(const Sample& sample) const {
+  const auto total = [](const std::map<pid_t, Duration>& times) {
+    Duration sum{};
+    for (const auto& [thread, time] : times) sum += time;
+    return sum;
+  };
+  Moment moment{sample.at - first_.at, sample.traffic.sent_bytes - first_.traffic.sent_bytes,
+                sample.idle - first_.idle};
+  for (size_t i = 0; i < sample.agents.size(); ++i) {
+    const AgentSample& now = sample.agents[i];
+    const AgentSample& then = first_.agents[i];
+    moment.agents[i] = {
+        now.processor_time - then.processor_time, now.kernel_time - then.kernel_time,
+        total(now.queued_times) - total(then.queued_times), now.disk_bytes - then.disk_bytes};
+  }
+  return moment;
 }
 
 Status DrainMeter::record(const api::Migration& status, Duration longest_wait) {
@@ -44,6 +69,7 @@ Status DrainMeter::record(const api::Migration& status, Duration longest_wait) {
         std::max(peak.peak_anonymous_bytes, last_.agents[i].anonymous_bytes);
     peak.peak_store_bytes = std::max(peak.peak_store_bytes, last_.agents[i].store_bytes);
   }
+  course_.follow(status, moment_of(last_));
   if (timeline_.is_open()) write_row(status, longest_wait);
   return ok();
 }
@@ -87,8 +113,8 @@ Traffic DrainMeter::traffic() const {
 
 AgentUsage DrainMeter::usage_of(size_t host) const {
   AgentUsage usage = peaks_[host];
-  usage.cores = to_seconds(last_.agents[host].processor_time - first_.agents[host].processor_time) /
-                to_seconds(last_.at - first_.at);
+  usage.processor_time = last_.agents[host].processor_time - first_.agents[host].processor_time;
+  usage.cores = to_seconds(usage.processor_time) / to_seconds(last_.at - first_.at);
   return usage;
 }
 

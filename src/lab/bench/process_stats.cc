@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <optional>
 
@@ -27,6 +28,21 @@ std::optional<uint64_t> status_field(pid_t process, std::string_view label) {
   return number_after(label, fmt::format("/proc/{}/status", process));
 }
 
+// A column of /proc/stat or of /proc/PID/stat, which count in clock ticks. The first is 0.
+std::optional<Duration> ticks_in(const std::string& path, int column) {
+  std::ifstream file(path);
+  std::string skipped;
+  for (int i = 0; i < column; ++i) file >> skipped;
+  if (double ticks = 0; file >> ticks)
+    return from_seconds(ticks / static_cast<double>(::sysconf(_SC_CLK_TCK)));
+  return std::nullopt;
+}
+
+Result<Duration> time_of_machine(int column) {
+  if (const auto time = ticks_in("/proc/stat", column)) return *time;
+  return error(Code::kInternal, "/proc/stat does not say what the processors have done");
+}
+
 }  // namespace
 
 Result<Duration> processor_time(pid_t process) {
@@ -36,6 +52,29 @@ Result<Duration> processor_time(pid_t process) {
     return gone(process);
   }
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+Result<Duration> kernel_time(pid_t process) {
+  if (const auto time = ticks_in(fmt::format("/proc/{}/stat", process), 14)) return *time;
+  return gone(process);
+}
+
+std::map<pid_t, Duration> queued_times(pid_t process) {
+  std::map<pid_t, Duration> times;
+  std::error_code ended;
+  for (std::filesystem::directory_iterator each(fmt::format("/proc/{}/task", process), ended), end;
+       each != end; each.increment(ended)) {
+    std::ifstream file(each->path() / "schedstat");
+    if (int64_t running_ns = 0, queued_ns = 0; file >> running_ns >> queued_ns)
+      times[std::stoi(each->path().filename())] = Duration(queued_ns);
+  }
+  return times;
+}
+
+uint64_t disk_bytes(pid_t process) {
+  const std::string path = fmt::format("/proc/{}/io", process);
+  return number_after("read_bytes:", path).value_or(0) +
+         number_after("write_bytes:", path).value_or(0);
 }
 
 Result<uint64_t> anonymous_bytes(pid_t process) {
@@ -51,15 +90,9 @@ std::vector<pid_t> children_of(pid_t parent) {
   return children;
 }
 
-Result<Duration> stolen_time() {
-  constexpr int kColumnsBefore = 8;
-  std::ifstream file("/proc/stat");
-  std::string skipped;
-  for (int column = 0; column < kColumnsBefore; ++column) file >> skipped;
-  if (double ticks = 0; file >> ticks)
-    return from_seconds(ticks / static_cast<double>(::sysconf(_SC_CLK_TCK)));
-  return error(Code::kInternal, "/proc/stat does not say how much time was stolen");
-}
+Result<Duration> stolen_time() { return time_of_machine(8); }
+
+Result<Duration> idle_time() { return time_of_machine(4); }
 
 Result<uint64_t> available_memory_bytes() {
   if (const auto kib = number_after("MemAvailable:", "/proc/meminfo")) return *kib * kKiB;

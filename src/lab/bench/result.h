@@ -36,6 +36,9 @@ struct BenchResult {
   Duration footprint_lag{};
   Duration drain_time{};
   std::optional<Duration> floor;  // An unshaped link has none.
+  // What a bare copy of the footprint takes over the same cable. Only a fast link has it measured.
+  std::optional<Duration> bare_time;
+  std::optional<TimeTable> time_table;  // Only a drain that has committed has one.
   Traffic traffic;
   std::optional<Neighbours> neighbours;  // Loopback has none.
   double stolen_cores = 0;  // What a hypervisor kept from this machine. It shows in the stall.
@@ -50,9 +53,13 @@ struct BenchResult {
   std::vector<std::string> problems;  // The figures count only if there are none.
 
   bool committed() const { return migration.state() == api::Migration::COMMITTED; }
-  std::optional<double> over_floor() const {
-    if (!committed() || !floor || *floor == 0s) return std::nullopt;
-    return to_seconds(drain_time) / to_seconds(*floor);
+  std::optional<double> over_floor() const { return over(floor); }
+  // The least time that this link and this machine could need.
+  std::optional<Duration> limit() const { return std::max(floor, bare_time); }
+  std::optional<double> over_limit() const { return over(limit()); }
+  std::optional<double> over(std::optional<Duration> least) const {
+    if (!committed() || !least || *least == 0s) return std::nullopt;
+    return to_seconds(drain_time) / to_seconds(*least);
   }
   void note(const Status& check) {
     if (!check.ok()) problems.push_back(message_of(check));

@@ -25,8 +25,12 @@ void copy_logs(const fs::path& cluster, const fs::path& target) {
 }  // namespace
 
 LinkShape shape_of(const Scenario::Link& link) {
+  // A delay line takes about this long by itself, and its two threads would be all that is
+  // measured.
+  constexpr double kLeastDelayMs = 0.2;
   return {link.mbit * 1e6,
-          {from_seconds(link.rtt_ms / 1e3), link.loss_percent, link.reorder_percent}};
+          {from_seconds(link.rtt_ms < kLeastDelayMs ? 0 : link.rtt_ms / 1e3), link.loss_percent,
+           link.reorder_percent}};
 }
 
 Result<uint64_t> BenchHost::store_bytes() const {

@@ -41,6 +41,9 @@ class Carrier {
     uint64_t received;
   };
   virtual std::optional<Traffic> traffic() const { return std::nullopt; }
+  // What keeps it from sending more pages at this instant.
+  enum class Bottleneck { kSender, kPath, kReceiver };
+  virtual Bottleneck bottleneck() const { return Bottleneck::kPath; }
   // Whether the path has been cut for a while. The link has not failed yet, but once the path is
   // mended a new one would carry data sooner. Do not call this with a lock that the ports take.
   virtual bool cut_off() const = 0;

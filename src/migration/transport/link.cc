@@ -62,6 +62,19 @@ void Link::run(Pump& pump) {
 // TCP's wait between tries doubles, so it sleeps through the end of a cut for up to as long again.
 // Only the kernel can tell a cut from a peer that stands still, which a new link would not cure.
 // A link that was cut off stays so: each stream sleeps by itself, and one that wakes proves little.
+// Bytes that wait while none are in flight are held back by the receiver's closed window.
+Carrier::Bottleneck Link::bottleneck() const {
+  if (pacer_.debt(Clock::now()) > 0s) return Bottleneck::kPath;
+  const MutexLock lock(mutex_);
+  const auto first = std::ranges::find_if(pumps_, [](const Pump& pump) {
+    return pump.lane == Lane::kBulk && pump.direction == Direction::kSend;
+  });
+  if (first == pumps_.end()) return Bottleneck::kSender;
+  const tcp_info info = info_of(first->stream->fd());
+  if (info.tcpi_notsent_bytes == 0) return Bottleneck::kSender;
+  return info.tcpi_unacked > 0 ? Bottleneck::kPath : Bottleneck::kReceiver;
+}
+
 bool Link::cut_off() const {
   const MutexLock lock(mutex_);
   was_cut_off_ |= std::ranges::any_of(pumps_, [](const Pump& pump) {

@@ -43,6 +43,7 @@ class Link final : public Carrier {
   }
   void set_bandwidth(uint64_t bits_per_s) override { pacer_.set_rate(bits_per_s, Clock::now()); }
   std::optional<Traffic> traffic() const override { return Traffic{bytes_sent_, bytes_received_}; }
+  Bottleneck bottleneck() const override;
   bool cut_off() const override;
   Status check_peer() const override;
   void close() override;

@@ -62,7 +62,7 @@ void Link::run(Pump& pump) {
 // TCP's wait between tries doubles, so it sleeps through the end of a cut for up to as long again.
 // Only the kernel can tell a cut from a peer that stands still, which a new link would not cure.
 // A link that was cut off stays so: each stream sleeps by itself, and one that wakes proves little.
-// Bytes that wait while none are in flight are held back by the receiver's closed window.
+// Bytes that wait behind no more than a delayed acknowledgement are held back by a closed window.
 Carrier::Bottleneck Link::bottleneck() const {
   if (pacer_.debt(Clock::now()) > 0s) return Bottleneck::kPath;
   const MutexLock lock(mutex_);
@@ -72,7 +72,7 @@ Carrier::Bottleneck Link::bottleneck() const {
   if (first == pumps_.end()) return Bottleneck::kSender;
   const tcp_info info = info_of(first->stream->fd());
   if (info.tcpi_notsent_bytes == 0) return Bottleneck::kSender;
-  return info.tcpi_unacked > 0 ? Bottleneck::kPath : Bottleneck::kReceiver;
+  return info.tcpi_unacked > 2 ? Bottleneck::kPath : Bottleneck::kReceiver;
 }
 
 bool Link::cut_off() const {

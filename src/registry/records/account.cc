@@ -99,7 +99,8 @@ void disown_figures(api::Migration& status) {
   for (const char* const field :
        {"seconds", "footprint_bytes", "linked_bytes", "destination_free_bytes",
         "growth_bytes_per_s", "wire_bytes", "reverse_wire_bytes", "round_trip_ms", "pages_dirtied",
-        "shared_fault_requests", "checkpoints", "pages_verified", "stall_ms", "fault_ms"})
+        "shared_fault_requests", "checkpoints", "pages_verified", "stall_ms", "fault_ms", "recalls",
+        "link_busy_seconds", "destination_busy_seconds"})
     status.add_unknown_figures(field);
 }
 

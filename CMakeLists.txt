@@ -17,8 +17,9 @@ foreach(folder
     base base/accept base/json base/http base/sha256
     security
     hypervisor/memory hypervisor
-    hypervisor/process/abi hypervisor/simulated/scenario hypervisor/simulated/guest
-    hypervisor/process
+    hypervisor/process/abi hypervisor/process
+    hypervisor/simulated/scenario hypervisor/simulated/guest hypervisor/simulated
+    hypervisor/qemu/abi hypervisor/qemu/shim hypervisor/qemu/keeper hypervisor/qemu
     registry
     plan
     migration/protocol migration/transfer migration/policy migration/transport migration

@@ -103,6 +103,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [real-guests.md](real-guests.md), [qemu-again.md](qemu-again.md) | Stock QEMU behind the boundary; its clones, mappings, processor and clock |
 | [qemu-isolation.md](qemu-isolation.md), [mortal-copies.md](mortal-copies.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, copies that die with their process, and what users met |
 | [lending-real-guests.md](lending-real-guests.md), [disks.md](disks.md) | Loans and turns of QEMU guests; cloud images, overlays and stopped VMs |
+| [frames-as-requests.md](frames-as-requests.md) | How a QEMU guest is lent through the clients' queue |
 | [deadline.md](deadline.md) | The order, waves, forecast and neighbours of a drain with a deadline |
 | [roll-without-a-spare.md](roll-without-a-spare.md), [rebalance.md](rebalance.md) | Rolling a full site, and evening a site out |
 | [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |

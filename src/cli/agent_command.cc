@@ -68,6 +68,10 @@ void add_agent_command(Program& program) {
   // management network. journal/bug-exhaustion.md covers only the limits on its requests.
   add_parsed(command, "--http", "IP:PORT", options.http, Endpoint::parse,
              "Serve metrics, health and the host's page there, to anyone");
+  command
+      .add_option("--bridge", options.bridge,
+                  "The Linux bridge that QEMU guests' network cards join")
+      ->type_name("BRIDGE");
   // This lets a host hold more frames than it has memory for; neither that gain nor its speed was
   // measured. It is off because VMs then depend on a disk, which can be slow or full. Turn it on if
   // memory is short, on ext4 or XFS. journal/bug-store-file-unlocked-by-adoption.md covers only the

@@ -16,6 +16,7 @@ namespace {
 constexpr int kMostLocalHosts = 1000;
 
 struct UpFlags {
+  std::string bridge;
   size_t hosts = 3;
   std::vector<uint64_t> memory_bytes = {8 * kGiB};  // The last is also for the remaining hosts.
 };
@@ -35,6 +36,7 @@ Result<Report> up(const UpFlags& flags, const Program& program) {
   for (size_t i = 0; i < flags.hosts; ++i) {
     const size_t size = std::min(i, flags.memory_bytes.size() - 1);
     specs.push_back({fmt::format("h{}", i + 1), flags.memory_bytes[size]});
+    if (!flags.bridge.empty()) specs.back().flags = {"--bridge", flags.bridge};
   }
   ASSIGN_OR_RETURN(const auto cluster, Cluster::start({directory, insecure}));
   RETURN_IF_ERROR(cluster->add_hosts(specs));
@@ -82,6 +84,8 @@ void add_cluster_commands(Program& program) {
              "How many hosts: h1, h2 and so on (default: 3)");
   add_parsed(command, "--memory", "SIZE[,SIZE]", flags.memory_bytes, parse_memory_sizes,
              "Every host's cap on frames, or each one's in turn (default: 8GiB)");
+  command.add_option("--bridge", flags.bridge, "The Linux bridge that QEMU guests join")
+      ->type_name("BRIDGE");
 
   program.on(
       add_command(program.root(), "down", "End the local cluster, with its VMs", "caravan down"),

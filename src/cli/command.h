@@ -124,6 +124,7 @@ void add_rule_commands(Program& program);  // After the VMs'.
 void add_scenario_commands(Program& program);
 void add_template_commands(Program& program);
 void add_vm_commands(Program& program);
+void add_console_command(Program& program, CLI::App& vm_group);
 void add_web_command(Program& program);
 
 void add_all_commands(Program& program);

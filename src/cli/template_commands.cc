@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/migration_flags.h"
+#include "cli/qemu_flags.h"
 #include "cli/table.h"
 #include "cli/views.h"
 #include "control/client/apply.h"
@@ -27,6 +28,7 @@ struct TemplateFlags {
   std::optional<PageFile> file;
   std::optional<uint64_t> seed;
   double zero_fraction = 0;
+  QemuFlags qemu;
   bool force = false;
   std::string digest;
 };
@@ -43,7 +45,13 @@ Result<std::string> parse_digest(std::string_view text) {
 }
 
 Result<Report> create(const Client& client, const TemplateFlags& flags) {
-  const uint64_t pages = flags.file ? flags.file->pages() : flags.bytes / kPageBytes;
+  if (flags.qemu.wanted) {
+    ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
+    ASSIGN_OR_RETURN(const api::Template made, bake(agent, flags.name, flags.qemu, flags.bytes));
+    return Report{as_json(made), format_list(std::vector{made})};
+  }
+  const std::optional<PageFile>& file = flags.file;
+  const uint64_t pages = file ? file->pages() : flags.bytes / kPageBytes;
   if (pages > kMaxGuestPages) {
     return invalid("{} is more than a template can hold, which is {}", format_frames(pages),
                    format_frames(kMaxGuestPages));
@@ -54,8 +62,7 @@ Result<Report> create(const Client& client, const TemplateFlags& flags) {
                           .seed = flags.seed.value_or(hash_text(flags.name)),
                           .zero_fraction = flags.zero_fraction};
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
-  ASSIGN_OR_RETURN(const api::Template made,
-                   make_template(agent, spec, flags.file ? &*flags.file : nullptr));
+  ASSIGN_OR_RETURN(const api::Template made, make_template(agent, spec, file ? &*file : nullptr));
   return Report{as_json(made), format_list(std::vector{made})};
 }
 
@@ -126,9 +133,10 @@ TemplateFlags& add_name_and_host(CLI::App& command, TemplateFlags& flags) {
 }
 
 void add_create(Program& program, CLI::App& group) {
-  CLI::App& command = add_command(group, "create", "Give a host a template, generated or imported",
-                                  "caravan template create web --host h1 --size 256MiB\n"
-                                  "caravan template create db --host h1 --from memory.img");
+  CLI::App& command =
+      add_command(group, "create", "Give a host a template, generated, imported or booted",
+                  "caravan template create web --host h1 --size 256MiB\n"
+                  "caravan template create db --host h1 --from memory.img");
   TemplateFlags& flags = add_name_and_host(command, program.on<TemplateFlags>(command, create));
   CLI::App& contents = *command.add_option_group("Contents")->require_option(1)->footer("");
   add_parsed(contents, "--size", "SIZE", flags.bytes, parse_memory_size, "Generate this much");
@@ -139,6 +147,10 @@ void add_create(Program& program, CLI::App& group) {
   add_parsed(command, "--zero-fraction", "FRACTION", flags.zero_fraction, number_between(0.0, 1.0),
              "The share of pages that are zero")
       ->excludes(from);
+  add_qemu_flags(command, flags.qemu)
+      ->excludes(from)
+      ->excludes("--seed")
+      ->excludes("--zero-fraction");
 }
 
 void add_copy(Program& program, CLI::App& group) {

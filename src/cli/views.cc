@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "base/json/json.h"
+#include "base/socket.h"
 #include "base/units.h"
 #include "cli/table.h"
 #include "control/client/hosts.h"
@@ -42,6 +43,13 @@ std::string note_on(const api::Vm& vm) {
   return vm.migration().empty() ? "" : "in migration " + vm.migration();
 }
 
+// A guest with a network of its own has no one port.
+std::string address_of(const api::Vm& vm) {
+  const Result<Endpoint> address = Endpoint::parse(vm.address());
+  if (!address.ok() || address->port() != 0) return vm.address();
+  return address->is_wildcard() ? "-" : address->ip();
+}
+
 }  // namespace
 
 std::string format_list(const std::vector<api::Host>& hosts) {
@@ -74,7 +82,7 @@ std::string format_list(const std::vector<api::Vm>& vms) {
   for (const api::Vm& vm : vms) {
     const bool seen = has_figures(vm);
     rows.push_back({vm.name(), vm.host(), enum_name(vm.state()), format_frames(vm.pages()),
-                    seen ? vm.address() : "-", seen ? to_string(vm.steps()) : "-", labels_of(vm),
+                    seen ? address_of(vm) : "-", seen ? to_string(vm.steps()) : "-", labels_of(vm),
                     note_on(vm)});
   }
   return format_table(rows);
@@ -125,7 +133,7 @@ std::string format_details(const api::Vm& vm) {
       {"size", fmt::format("{} ({})", format_frames(vm.pages()), count_of(vm.pages(), "page"))}};
   if (!vm.template_().empty()) rows.push_back({"template", vm.template_()});
   if (has_figures(vm)) {
-    rows.insert(rows.end(), {{"address", vm.address()},
+    rows.insert(rows.end(), {{"address", address_of(vm)},
                              {"pid", to_string(vm.pid())},
                              {"steps", to_string(vm.steps())}});
   }

@@ -28,6 +28,8 @@ struct NewVmFlags {
   GuestSet set{.count = 1};
   std::string host;
   bool paused = false;
+  std::string init;
+  bool seeded = false;
   Labels labels;
   std::vector<const WorkloadKey*> given;
 };
@@ -111,6 +113,8 @@ Result<Report> make(const Client& client, NewVmFlags flags, uint64_t pages) {
   flags.set.pages = static_cast<uint32_t>(pages);
   api::CreateVmsRequest request = request_for(flags.set, {flags.set.workload});
   request.set_paused(flags.paused);
+  request.mutable_guests(0)->set_init(flags.init);
+  request.mutable_guests(0)->set_boot_is_default(flags.given.empty() && !flags.seeded);
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
   return report_one(flags.labels.empty() ? agent.create_vms(request)
                                          : create_labelled(client, agent, request, flags));
@@ -140,8 +144,9 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
   flags.host = parent.host();
   ASSIGN_OR_RETURN(const AgentClient owner, client.agent(parent.host()));
   ASSIGN_OR_RETURN(const api::Workload workload, owner.get_workload(parent.name()));
-  ASSIGN_OR_RETURN(const WorkloadSpec parents, parse_boot_string(workload.boot()));
-  flags.set.workload = inherit(parents, flags);
+  // A real guest has none.
+  if (const Result<WorkloadSpec> parents = parse_boot_string(workload.boot()); parents.ok())
+    flags.set.workload = inherit(*parents, flags);
   return make(client, flags, parent.pages());
 }
 
@@ -249,9 +254,14 @@ void add_workload_flags(CLI::App& command, NewVmFlags& flags, bool inherits) {
   // serves nobody. Turn it on to inspect or clone it first. journal/bug-new-vm-never-runs.md only
   // mentions it.
   command.add_flag("--paused", flags.paused, "Do not start it");
+  command
+      .add_option("--init", flags.init,
+                  "For a QEMU guest: what it runs before it joins the network")
+      ->type_name("COMMAND");
   add_labels(command, "--label", flags.labels, "A label of its own, for rules to select it by");
   add_parsed(command, "--seed", "N", workload.seed, parse_seed,
-             "With its name, decides what it does (default: 1)");
+             "With its name, decides what it does (default: 1)")
+      ->each([&flags](const std::string&) { flags.seeded = true; });
   for (const WorkloadKey& key : workload_keys()) {
     const auto store = [&key, &flags](const std::string& text) {
       reject_unless_ok(key.flag(), key.parse(text, flags.set.workload));
@@ -364,6 +374,7 @@ void add_vm_commands(Program& program) {
   // See journal/bug-deletion-outlives-its-signer.md.
   deletion.add_flag("--force", flags.force, "Remove the record of a VM whose host does not answer");
   add_revive_and_discard(program, group);
+  add_console_command(program, group);
 }
 
 }  // namespace caravan

@@ -5,8 +5,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "hypervisor/console.h"
 #include "hypervisor/execution.h"
 #include "hypervisor/frame_account.h"
 #include "hypervisor/guest_memory.h"
@@ -32,6 +34,9 @@ class GuestInstance {
   virtual FrameAccount& frames() = 0;
   virtual Output& output() = 0;
   virtual Lending* lending() = 0;  // Null if it cannot be lent.
+  virtual Console* console() { return nullptr; }
+  // Of a guest that is on a network by itself, and so has no use for Output::address.
+  virtual std::optional<Endpoint> own_address() const { return std::nullopt; }
 };
 
 struct GuestSpec {
@@ -40,14 +45,40 @@ struct GuestSpec {
   Epoch epoch;
   uint32_t pages;
   std::string boot;
-  Standing standing;  // A guest that is kArriving starts without a lease.
+  Standing standing;                   // A guest that is kArriving starts without a lease.
+  Reservation* reservation = nullptr;  // For its overhead, if that has been set aside.
 };
 
-// One kind of guest.
+// What an operator asks of a new VM. Each kind of guest heeds a part of it, and refuses the rest.
+struct GuestWishes {
+  std::string workload;
+  bool workload_is_default = false;
+  std::string init;  // A command for its console.
+  uint32_t pages = 0;
+};
+
+// A guest that another host offers.
+struct Arrival {
+  std::string boot;
+  uint32_t pages;
+  uint64_t mappings;  // At most, if it is GuestMemory::mapped_by_kernel.
+};
+
+// Makes the guests of one host.
 class Backend {
  public:
   virtual ~Backend() = default;
 
+  // The `boot` of a new VM. The last page of its template or parent says what kind of guest that
+  // is.
+  virtual Result<std::string> boot_for(PageView /*last_page*/, const GuestWishes& wishes) const {
+    return wishes.workload;
+  }
+  // Fails, and says why, if this host could not run it however much room it had. It may release the
+  // lock.
+  virtual Status check_arrival(Hypervisor& /*host*/, const Arrival& /*guest*/) const {
+    return ok();
+  }
   // A paused guest with no process yet, and every page on the zero frame.
   virtual Result<std::unique_ptr<GuestInstance>> create(Hypervisor& host,
                                                         const GuestSpec& spec) = 0;

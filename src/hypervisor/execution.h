@@ -31,6 +31,10 @@ class Execution {
   virtual bool booted() const = 0;  // Its latest process got that far.
   virtual int pid() const = 0;      // While it is alive.
   virtual void kill() = 0;
+  // Why its process gave up, if that has said.
+  virtual std::string last_words() const { return {}; }
+  // If not, the guest is *mortal*: its private pages are in its process, and die with that.
+  virtual bool memory_outlives_process() const { return true; }
   // Whether its process has run at all since it was last asked, paused or not. One that is woken
   // for that does so at once, and signals.
   virtual void ask_for_life(bool wake) = 0;
@@ -57,6 +61,13 @@ class Execution {
   // fails, and changes nothing, if the blob is not one that this kind of guest saves.
   virtual std::string save_state() const = 0;
   virtual Status load_state(std::string_view state) = 0;
+  // Whether its process has accepted the state that was loaded last. It tries that at once, without
+  // changing the guest's memory, and signals when it has. If it cannot, it exits.
+  virtual bool state_loaded() const { return true; }
+  // For a guest that is arriving: its process has nothing left to map, to load or to warm up.
+  virtual bool ready() const { return true; }
+  // It is a new clone of this paused guest, and takes over whatever state goes with the memory.
+  virtual Status inherit(const Execution& /*parent*/) { return ok(); }
   // A count of the work that it has done in its life. It may be read while the guest runs.
   virtual uint64_t steps() const = 0;
 

@@ -14,7 +14,8 @@ class FrameAccount {
  public:
   virtual ~FrameAccount() = default;
 
-  // The pages below this still hold what they map.
+  // The pages below this still hold what they map. Any past the guest's own are its *overhead*:
+  // they stand for the memory that its hypervisor needs besides.
   virtual uint32_t pages_held() const = 0;
   // The frame that a page holds a reference to, or the zero frame if it holds none.
   virtual FrameId frame_held(PageNumber page) const = 0;

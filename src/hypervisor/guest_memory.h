@@ -26,6 +26,8 @@ class PageReader {
   // Shows each page in turn, with its place in the batch. A view lasts only for that call. A page
   // that changes meanwhile may be seen torn.
   virtual void visit(absl::FunctionRef<void(size_t, PageView)> see) const = 0;
+  // Some page that it has shown was noise, since its bytes had died with the guest's process.
+  virtual bool failed() const { return false; }
 
   void copy_to(std::span<std::byte> to) const {
     visit([&](size_t i, PageView page) { copy_page(page, &to[i * kPageBytes]); });
@@ -58,6 +60,11 @@ class GuestMemory {
   virtual ~GuestMemory() = default;
 
   virtual uint32_t pages() const = 0;
+  // How many of those the guest itself can see. The rest follow them, and are its hypervisor's.
+  virtual uint32_t ram_pages() const { return pages(); }
+  // The kernel maps its shared frames, and not a table of ours. So it needs a *mapping* wherever
+  // its frames stop keeping step with its pages, and takes no other shared frames once it has run.
+  virtual bool mapped_by_kernel() const { return false; }
 
   // Identity.
 
@@ -83,6 +90,11 @@ class GuestMemory {
 
   // Bytes. The pages must be present.
   virtual std::unique_ptr<PageReader> read(std::span<const PageNumber> pages) const = 0;
+  // For a checkpoint. A guest on loan may write a copy of a page before `allow_write`, and until
+  // that call `read` shows the page as it was handed over.
+  virtual std::unique_ptr<PageReader> read_written(std::span<const PageNumber> pages) const {
+    return read(pages);
+  }
 
   // Changes from outside. The guest must be paused, unless the pages are absent. Those that take
   // memory fail with RESOURCE_EXHAUSTED when there is none, perhaps having done a part.
@@ -100,6 +112,10 @@ class GuestMemory {
   // In place of `install`, and before `map`: makes a page private in a frame that has its bytes
   // already, and that no page maps. False if it keeps no private pages in frames.
   virtual bool adopt(PageNumber /*page*/, FrameId /*frame*/) REQUIRES(frames_lock) { return false; }
+  // These two need the host's lock, and may release it. The first fails if no guest could map all
+  // of this one's pages. The second comes before `share` for each range of pages.
+  virtual Status check_sharable() const { return ok(); }
+  virtual Status gather(PageNumber /*first*/, uint32_t /*count*/) { return ok(); }
   // Puts a page in a frame that others may map, if it is not in one already.
   virtual Result<FrameId> share(PageNumber page) = 0;
 
@@ -113,6 +129,9 @@ class GuestMemory {
   // Lets the guest write a page that is present, and puts that in the dirty log.
   enum class Grant { kInPlace, kSplit, kNoFrame };
   virtual Grant allow_write(PageNumber page, Access access, Reservation& reservation) = 0;
+  // A guest may have written shared pages first, and left its faults for later. This gives those of
+  // a paused one frames of their own, as far as there are any.
+  virtual void settle() {}
   // These pages are present, and nobody needs to hear of their first write. It passes over any that
   // is shared or pinned.
   virtual void unprotect(std::span<const PageNumber> pages) = 0;

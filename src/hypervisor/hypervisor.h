@@ -43,6 +43,7 @@ class Hypervisor {
       : environment_(environment), store_(std::move(store)), backend_(backend) {}
 
   Environment& environment() { return environment_; }
+  const Backend& backend() const { return backend_; }
   FrameStore& store() { return *store_; }
 
   // Every copy that is here and not gone, whatever its standing.

@@ -17,7 +17,7 @@
 
 namespace caravan {
 
-// What a guest has done since its last checkpoint. GuestMemory::read gives the written bytes.
+// What a guest has done since its last checkpoint. GuestMemory::read_written gives the bytes.
 struct Checkpoint {
   // The pages that it used, written ones included, and a digest of what it first found in them. The
   // source's copy is as of the last checkpoint, so it must hold the same bytes.
@@ -48,7 +48,7 @@ class StagedCheckpoint {
 };
 
 // The capability to run on one host while another still owns the VM, and to be rolled back. A guest
-// that lacks it, such as one with a writable disk, stays paused from its handover to the commit.
+// that lacks it stays paused from its handover to the commit.
 //
 // What a loan costs is the time that the guest is paused for checkpoints, which Borrower measures.
 class Lending {
@@ -57,16 +57,22 @@ class Lending {
 
   virtual ~Lending() = default;
 
+  // A *heavy* guest stops for milliseconds at each checkpoint, and has a large state.
+  virtual bool heavy() const { return false; }
   virtual RequestQueue& queue() = 0;
   // On either host: the loan is over.
   virtual void end() = 0;
 
-  // On the destination. The guest must be paused.
+  // On the destination. The guest must be paused for the first two.
 
   // The guest as it is now is the base of its first checkpoint. Reads are hashed with `seed`.
   virtual void begin(uint64_t seed) = 0;
   // It empties the dirty log.
   virtual Checkpoint take_checkpoint() = 0;
+  // It is about to be rolled back, so it must pause even if it waits for a page that never comes.
+  virtual void abandon() {}
+  // Once it has: the pages that were lost with that, whether or not it had written them.
+  virtual std::vector<PageNumber> pages_lost() const { return {}; }
 
   // On the source. It fails with RESOURCE_EXHAUSTED if there is no memory for the pages, and
   // otherwise only if the state or the replies cannot be this guest's.

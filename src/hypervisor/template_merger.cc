@@ -66,7 +66,7 @@ bool TemplateMerger::merge_slice(const std::shared_ptr<Vm>& guest) {
       if (frame == kPrivatePage) continue;
       index.accept_claim(frame);
       const auto claim = index.origin_or_claim(frame);
-      if (!claim || index.origin(frame)) continue;
+      if (!claim || index.origin(frame) || memory.mapped_by_kernel()) continue;
       pages.push_back(PageNumber{next});
       own.add(frame);
       indexed.add(index.entries().at(claim->slot).frames[claim->page]);

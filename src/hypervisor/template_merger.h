@@ -16,7 +16,7 @@ namespace caravan {
 //
 // It walks the table of each VM once, when that has become a resident. A resident has passed its
 // audit, so the claims on its frames are accepted. Where the page has a frame already, with the
-// same bytes, the VM is given that one in place of its own.
+// same bytes, the VM is given that one in place of its own, unless it is `mapped_by_kernel`.
 //
 // Call it with the host's lock, which it never releases.
 class TemplateMerger {

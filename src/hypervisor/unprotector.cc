@@ -12,7 +12,8 @@ constexpr Duration kRestForEachPage = 1us;
 }  // namespace
 
 bool Unprotector::is_due(const Vm& vm) const {
-  return vm.is_idle_resident() && vm.unprotected_as_of != store_.frames_left_alone();
+  return vm.is_idle_resident() && !vm.memory().mapped_by_kernel() &&
+         vm.unprotected_as_of != store_.frames_left_alone();
 }
 
 void Unprotector::take_on(const std::vector<std::shared_ptr<Vm>>& vms, Instant now) {

@@ -56,7 +56,7 @@ void Vm::end_loan(bool was_away) {
   if (was_away) {
     // They are from before the handover, and serving them now could split a page for nothing.
     memory_.drop_faults();
-    awaits_process = !alive() || execution_.dying();
+    awaits_process = !mortal() && (!alive() || execution_.dying());
   }
   execution_.set_expiry(kNever);
   output_.stop_redirecting();
@@ -100,7 +100,7 @@ void Vm::pause_or_resume() {
 }
 
 bool Vm::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) {
-  if (execution_.run_state() != Execution::RunState::kRunning) return true;
+  if (stopped()) return true;  // One that is still pausing may need a page to get that far.
   waiting_for_memory_ = false;
   return memory_.serve_faults(resolve);
 }

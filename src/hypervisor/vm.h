@@ -69,6 +69,7 @@ class Vm {
   FrameAccount& frames() const { return instance_->frames(); }
   Output& output() const { return output_; }
   Lending* lending() const { return instance_->lending(); }
+  bool heavy() const { return lending() != nullptr && lending()->heavy(); }
 
   // Where this copy stands. `become` only notes a change; the methods below also act on theirs.
 
@@ -94,11 +95,12 @@ class Vm {
   // Keeps it stopped for an operator's decision, also under a later agent.
   void quarantine();
   bool alive() const { return execution_.alive(); }
-  // It has a process that nothing has killed, or is whole without one and will be given another.
+  // It has a process that nothing has killed, or is whole without one and can be given another.
   bool runnable() const { return (alive() && !execution_.dying()) || outlives_process(); }
   // A copy that was not executing when its process died is whole, however long it takes to start
   // another.
-  bool outlives_process() const { return is_away() || awaits_process; }
+  bool outlives_process() const { return (is_away() || awaits_process) && !mortal(); }
+  bool mortal() const { return !execution_.memory_outlives_process(); }
   bool whole() const { return alive() || outlives_process(); }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }

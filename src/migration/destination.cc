@@ -133,8 +133,9 @@ Status Destination::create_guests() {
   const wire::Offer& offer = importer_->offer();
   for (size_t i = 0; const wire::Offer::Guest& offered : offer.guests()) {
     const Ticket::Guest& known = ticket_.guests[i++];
-    const Result<std::shared_ptr<Vm>> vm = host().create(
-        {known.name, known.id, known.epoch, offered.pages(), offered.boot(), Standing::kArriving});
+    const Result<std::shared_ptr<Vm>> vm =
+        host().create({known.name, known.id, known.epoch, offered.pages(), offered.boot(),
+                       Standing::kArriving, &importer_->reservation()});
     if (!vm.ok()) {
       for (const auto& made : group()) host().destroy(*made);
       return vm.status();
@@ -181,6 +182,10 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   heartbeat.set_registry_away(registry_away_);
+  for (const GuestIndex guest : mortals()) {
+    if (!at_end(protocol_.loan(guest)) && !group()[guest]->execution().ready())
+      heartbeat.add_guests_unready(raw(guest));
+  }
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->tick(heartbeat);
   wake(Duty::kWork);
@@ -345,7 +350,7 @@ void Destination::carry_out(Pause pause) {
   Vm& vm = *group()[pause.guest];
   if (vm.is<copy_state::InDoubt>()) vm.become(copy_state::Arriving{});
   hold_still(pause.guest);
-  borrower_->end(pause.guest);
+  borrower_->abandon(pause.guest);
   stopping_.insert(pause.guest);
 }
 

@@ -57,6 +57,7 @@ void Exporter::send_offer() {
     guests_[guest].private_pages = pages_left(guest);
     guests_[guest].once_shared = vm.memory().pages() - pages_left(guest) + vm.splits();
     situation_.guests[guest].pages = vm.memory().pages();
+    situation_.heavy |= vm.heavy();
     *offer_.add_growth() = growth(guest);
     offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
@@ -289,8 +290,10 @@ void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
 bool Exporter::pack_queued(Message& message) {
   const std::shared_ptr<Selection> selection = sender_.packer().take();
   if (!selection) return false;
-  source_.host().environment().concurrently([&] { sender_.packer().pack(*selection, message); });
-  return true;
+  bool clean = false;
+  source_.host().environment().concurrently(
+      [&] { clean = sender_.packer().pack(*selection, message); });
+  return clean || may_send_noise(message);
 }
 
 void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
@@ -310,12 +313,26 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
   }
 }
 
+bool Exporter::may_send_noise(const Message& message) {
+  if (protocol_.state().facts.trouble) return false;
+  // A lent guest would run on it. A live process gives noise only for a page that is out of date.
+  for (const wire::Pages& list : message.header.frames().private_pages()) {
+    const Vm& vm = *group_[GuestIndex{list.guest()}];
+    if (vm.runnable() || vm.is<copy_state::Gone>()) continue;
+    source_.tell(protocol::GiveUp{
+        fmt::format("the process of VM {} died on {}", vm.name(), source_.terms().source)});
+    return false;
+  }
+  return true;
+}
+
 // What can land while the destination builds its tables and starts the guests.
 policy::PageSources Exporter::early_pages(size_t room) const {
   policy::PageSources sources;
   if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
   sources.emplace_back(policy::Shares{});
-  const uint32_t mapped = copies_ahead_ ? sender_.guests_mapped() : 0;
+  const bool has_kernel_maps = std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
+  const uint32_t mapped = copies_ahead_ && !has_kernel_maps ? sender_.guests_mapped() : 0;
   for (uint32_t guest = 0; guest < mapped && room > 0; ++guest) {
     const size_t pages = pages_left(GuestIndex{guest});
     if (pages > 0) sources.emplace_back(policy::PrivatePages{GuestIndex{guest}, 0});
@@ -364,7 +381,7 @@ bool Exporter::pack_fetched(Message& message) {
     note_backlog(guest);
   }
   situation_.shares_left = sender_.shares_left();
-  return batch.pack(message);
+  return batch.pack(message) && (!batch.has_noise() || may_send_noise(message));
 }
 
 // It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.

@@ -114,6 +114,7 @@ class Exporter {
 
   size_t bulk_pages() const { return policy::bulk_pages(gauge_.proven_pages_per_s()); }
   void fill(Sender::Batch& batch, const policy::PageSources& sources);
+  bool may_send_noise(const Message& message);
   bool pack_fetched(Message& message);
   // Tops the queue up from what `choose` gives for so many pages.
   void enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose);

@@ -23,6 +23,7 @@ Importer::Importer(Participant& destination, const protocol::DestinationProtocol
 
 wire::Accept Importer::link() {
   wire::Accept accept = receiver_->link();
+  fit_ = receiver_->check_guests();
   describe_room(*accept.mutable_capacity());
   return accept;
 }
@@ -41,6 +42,7 @@ void Importer::describe_room(wire::Capacity& capacity) const {
 
 Result<bool> Importer::admit(wire::Capacity& capacity) {
   describe_room(capacity);
+  RETURN_IF_ERROR(fit_);
   const FrameStore& store = host_.store();
   const policy::StoreFigures figures{store.cap(), store.reserved(), store.short_of_disk()};
   ASSIGN_OR_RETURN(const uint64_t frames,
@@ -208,7 +210,7 @@ Status Importer::land(const wire::Frames& frames, const Payload& payload) {
   RETURN_IF_ERROR(despite_pins([&] {
     Status landed;
     host_.environment().concurrently(
-        [&] { landed = receiver_->land(frames, payload, &huge_pages_); });
+        [&] { landed = receiver_->land(frames, payload, huge_pages()); });
     return landed;
   }));
   serve_landed();
@@ -351,7 +353,7 @@ bool Importer::audit_some() {
 
 void Importer::report_if_audited(GuestIndex guest) {
   if (!borrowed(guest) || untried_.contains(guest) || !audit_->complete(guest) ||
-      !digests_sent_.insert(raw(guest)))
+      !group_[guest]->execution().state_loaded() || !digests_sent_.insert(raw(guest)))
     return;
   // Checkpoints share the lane, and cannot wait for all of a large guest's.
   const wire::Digests all = audit_->digests(guest);

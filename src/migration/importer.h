@@ -31,6 +31,7 @@ class Importer {
   // Brings the capacity up to date. False if the group fits only once another migration, which has
   // been told to, has freed its idle frames: then call it again later.
   Result<bool> admit(wire::Capacity& capacity);
+  Reservation& reservation() { return reservation_; }
   Status place_shares();
 
   // These three release the lock.
@@ -83,6 +84,8 @@ class Importer {
   bool borrowed(GuestIndex guest) const {
     return protocol::is<protocol::destination_loan::Borrowed>(protocol_.loan(guest));
   }
+  // To hollow out one frame of a huge page, as QEMU's keeper does, is to unmap all the others.
+  HugePages* huge_pages() { return receiver_->mapped_by_kernel() ? nullptr : &huge_pages_; }
   bool any_moved() const;
   void describe_room(wire::Capacity& capacity) const;
   // Makes the attempt again for as long as only pins stand in its way. It releases the lock then.
@@ -113,9 +116,10 @@ class Importer {
   MapQueue maps_;
   Fetcher fetcher_{group_};
   HugePages huge_pages_{host_.store(), host_.environment()};
-  Lander lander_{host_.environment(), *receiver_, fetcher_, &huge_pages_};
+  Lander lander_{host_.environment(), *receiver_, fetcher_, huge_pages()};
   RateMeter receive_rate_{300ms};
 
+  Status fit_;  // Whether this host could run the guests, if it had the room.
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;
   uint32_t launching_ = 0;        // Threads.

@@ -188,6 +188,7 @@ void Participant::enlist(std::shared_ptr<Vm> vm) {
   vm->metadata().migration = id_;
   vm->metadata().attempt = 0;
   indexes_[vm.get()] = static_cast<GuestIndex>(group_.size());
+  if (vm->mortal()) mortals_.push_back(indexes_[vm.get()]);
   group_.push_back(std::move(vm));
 }
 

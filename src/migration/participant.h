@@ -89,6 +89,7 @@ class Participant : public GuestObserver {
 
   Hypervisor& host() const { return host_; }
   const Group& group() const { return group_; }
+  const protocol::Guests& mortals() const { return mortals_; }  // See Vm::mortal.
   const protocol::Terms& terms() const { return terms_; }
   Instant now() const { return host_.environment().now(); }
   Duration round_trip() const { return liveness_.round_trip(); }
@@ -172,6 +173,7 @@ class Participant : public GuestObserver {
   const Wake wake_;
   Group group_;
   std::unordered_map<const Vm*, GuestIndex> indexes_;
+  protocol::Guests mortals_;
   Instant heard_at_{};  // By the control lane.
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.

@@ -199,6 +199,7 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   if (forwarder_.clients_outrun_link()) exporter_.note_clients_outrun_link();
   for (const GuestIndex guest : guests_held(protocol_, look()))
     heartbeat.add_guests_held(raw(guest));
+  mourn_those_at_home();
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());
@@ -240,6 +241,11 @@ void Source::note_waits() {
 }
 
 void Source::hear_of_progress(const wire::Heartbeat& heartbeat) {
+  std::set<GuestIndex> unready;
+  for (const uint32_t guest : heartbeat.guests_unready()) {
+    if (guest < group().size()) unready.insert(GuestIndex{guest});
+  }
+  turns_.set_unready(std::move(unready));
   if (std::exchange(peers_sweeps_, heartbeat.audit_sweeps()) != heartbeat.audit_sweeps() ||
       heartbeat.stamps_settled() > exporter_.sender().stamps_settled())
     advanced_at_ = now();
@@ -254,16 +260,48 @@ bool Source::stalled() const {
   });
 }
 
+// A death ends nothing while a guest is away, since it may yet commit. One that has come home
+// without its memory must end the migration now.
+void Source::mourn_those_at_home() {
+  for (const GuestIndex guest : mortals()) {
+    if (!group()[guest]->alive() && !protocol_.state().facts.trouble &&
+        is<source_loan::Home, source_loan::Reconciling>(protocol_.loan(guest)))
+      tell(Died{guest});
+  }
+}
+
+// Guests without loans that commit together gain nothing by turns. They leave at once, when
+// nothing is left to wait for but their own audits.
+bool Source::may_stand_together() const {
+  return std::ranges::all_of(terms().all_guests(), [&](GuestIndex guest) {
+    const source_loan::State& loan = protocol_.loan(guest);
+    if (is<source_loan::Home>(loan)) return turns_.is_ready(guest);
+    return !checkpointing(loan) || lender_.audited(guest);
+  });
+}
+
+bool Source::takes_turn(GuestIndex guest) {
+  return !group()[guest]->mortal() || turns_.take(guest, now(), [&](GuestIndex other) {
+    return is<source_loan::Lent>(protocol_.loan(other));
+  });
+}
+
 void Source::hand_over_due() {
   const bool on_loan = exporter_.lends();
   const Readiness ready = readiness_for_handover(protocol_, now());
   const Readiness needed = on_loan ? Readiness::kOnlyForLoans : Readiness::kForLoans;
+  const bool in_turns = on_loan || terms().commit_each;
   // Small guests can be ready one after another with nothing to send in between.
   size_t before = 0;
   do {
     before = pausing_.size();
-    for (const GuestIndex guest : exporter_.due(ready >= needed)) {
-      tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
+    for (const GuestIndex guest :
+         exporter_.due(ready >= needed && (in_turns || may_stand_together()))) {
+      if (!on_loan && ready != Readiness::kForAny) {
+        tell(ProbeWanted{});
+      } else if (!in_turns || takes_turn(guest)) {
+        tell(Due{guest, on_loan});
+      }
     }
   } while (pausing_.size() > before);
   Guests paused;

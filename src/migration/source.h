@@ -9,6 +9,7 @@
 #include "migration/loan/lender.h"
 #include "migration/participant.h"
 #include "migration/report.h"
+#include "migration/turns.h"
 
 namespace caravan {
 
@@ -90,6 +91,9 @@ class Source final : public Participant {
   bool stalled() const;
   void note_wait(GuestIndex guest);
   void note_waits();
+  void mourn_those_at_home();
+  bool may_stand_together() const;
+  bool takes_turn(GuestIndex guest);
   void hand_over_due();
   void send_handover();
 
@@ -111,6 +115,7 @@ class Source final : public Participant {
   Lender lender_;
   Forwarder forwarder_;
   Report report_;
+  Turns turns_;
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
   wire::Handover handover_;     // Guests that pause together go in one message.
   wire::Ready there_;           // The guests' processes on the destination.

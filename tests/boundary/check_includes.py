@@ -8,7 +8,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 PROCESS = "src/hypervisor/process/"
-BACKENDS = (PROCESS, "src/hypervisor/simulated/")
+BACKENDS = (PROCESS, "src/hypervisor/simulated/", "src/hypervisor/qemu/")
 AGENT = tuple(f"src/agent/{name}/" for name in ("host", "migrations", "templates", "vms"))
 INSIDES = tuple(
     f"{PROCESS}abi/{name}.h"

@@ -102,6 +102,7 @@ def test_each_call_that_changes_a_host_is_refused_to_a_viewer_and_is_an_event(cl
         call("GetWorkload", 'name: "v"')
         call("GetPageMap", 'name: "v"')
         call("DumpVm", 'name: "v"', "dump")
+        call("OpenConsole", 'name: "v"', "console", grpc.StatusCode.INVALID_ARGUMENT)
         call("PauseVms", 'names: "v" id: 1', "pause")
         call("UndoOrder", 'names: "v" id: 1', "undo")
         call("ResumeVms", 'names: "v"', "resume")

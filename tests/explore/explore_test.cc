@@ -131,6 +131,46 @@ TEST(Exploration, OneGuestWhoseRoundIsAborted) {
               IsSupersetOf({"committed", "committed at the second try"}));
 }
 
+TEST(Exploration, OneMortalGuestOnLoan) {
+  EXPECT_THAT(explore({.guests = 1,
+                       .start = Start::kReady,
+                       .faults = 2,
+                       .parts_stand_still = false,
+                       .mortal = true}),
+              IsSupersetOf({"committed", "committed at the second try",
+                            "withdrawn at the second try", "taken back"}));
+}
+
+TEST(Exploration, OneMortalGuestWithoutALoan) {
+  EXPECT_THAT(
+      explore({.guests = 1,
+               .start = Start::kReady,
+               .faults = 2,
+               .parts_stand_still = false,
+               .mortal = true,
+               .lendable = false}),
+      IsSupersetOf({"committed", "committed at the second try", "taken back", "aborted alone"}));
+}
+
+TEST(Exploration, TheCommitOfTwoMortalGuests) {
+  EXPECT_THAT(explore({.guests = 2, .start = Start::kAudited, .faults = 2, .mortal = true}),
+              IsSupersetOf({"committed", "parted", "taken back", "a silent copy ended"}));
+}
+
+TEST(Exploration, TheCommitOfTwoMortalRounds) {
+  EXPECT_THAT(explore({.guests = 2,
+                       .commit_each = true,
+                       .start = Start::kAudited,
+                       .faults = 2,
+                       .mortal = true}),
+              IsSupersetOf({"committed", "parted", "taken back"}));
+}
+
+TEST(Exploration, TheCommitOfOneMortalGuest) {
+  EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 3, .mortal = true}),
+              IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined"}));
+}
+
 TEST(Exploration, TheCommitOfOneGuest) {
   EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined",

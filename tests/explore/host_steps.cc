@@ -122,7 +122,7 @@ void World::Explorer::source() {
   }
 }
 
-// A lent guest's memory outlives its process for as long as the agent lives.
+// A lent guest's memory outlives its process for as long as the agent lives, unless it is mortal.
 void World::Explorer::guest_on_source(GuestIndex guest) {
   const Copy& copy = world_.copy_on(Part::kSource, guest);
   const auto kill = [=](World& next) { next.source_.copies[raw(guest)] = {.killed = true}; };
@@ -132,6 +132,7 @@ void World::Explorer::guest_on_source(GuestIndex guest) {
       next.crash_agent(next.source_);
       kill(next);
     });
+    if (world_.scope_->mortal) may_fail("a guest dies on the source after its handover", kill);
   } else if (copy.whole() && world_.settled_owner(guest)) {
     may_fail("a guest dies on the source", kill);
   }
@@ -146,12 +147,19 @@ void World::Explorer::source_policy(const SourceProtocol& protocol) {
   for (const GuestIndex guest : world_.terms_->all_guests()) {
     if (is<source_loan::Lent>(protocol.loan(guest)))
       may_fail("a guest is wanted back", tell_source(Wanted{guest}));
+    // As Source::mourn_those_at_home does, which comes before any handover.
+    if (world_.scope_->mortal && world_.copy_on(Part::kSource, guest).killed &&
+        is<source_loan::Home, source_loan::Reconciling>(protocol.loan(guest))) {
+      if (!protocol.state().facts.trouble)
+        may("the source misses a guest", tell_source(Died{guest}));
+      continue;
+    }
     // They are alike, so the first that is at home goes first.
     if (!is<source_loan::Home>(protocol.loan(guest)) || !std::exchange(ready, false)) continue;
     if (world_.scope_->start == Start::kAudited)
       return may("the policy gives up", tell_source(GiveUp{}));
-    may("a guest is due", tell_source(Due{guest}));
-    if (readiness > Readiness::kOnlyForLoans)
+    may("a guest is due", tell_source(Due{guest, world_.scope_->lendable}));
+    if (world_.scope_->lendable && readiness > Readiness::kOnlyForLoans)
       may_fail("a guest is due, without a loan", tell_source(Due{guest, false}));
   }
   may_fail("the audit stalls", tell_source(Stalled{}));

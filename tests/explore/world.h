@@ -156,6 +156,8 @@ struct Scope {
   int faults;
   bool writes = false;            // A client does, once, to a guest on loan.
   bool parts_stand_still = true;  // Or else only the whole world does.
+  bool mortal = false;            // Their memory dies with their processes.
+  bool lendable = true;
 };
 
 struct Successor;

@@ -1,5 +1,5 @@
 add_library(caravan_exchange STATIC exchange.cc victim.cc)
-target_link_libraries(caravan_exchange PUBLIC caravan::migration caravan::process caravan::guest)
+target_link_libraries(caravan_exchange PUBLIC caravan::migration caravan::simulated caravan::guest)
 
 if(NOT CARAVAN_FUZZ)
   caravan_test(hostile_peer_test SOURCES hostile_peer_test.cc USES caravan_exchange)

@@ -161,7 +161,7 @@ class Script {
     if (what == 15) return exchange_.source().tell(protocol::GiveUp{"cancelled"});
     if (what == 14) return under_pressure(victim, [&] { victim.grow_resident(); });
     if (!vm) return;
-    if (what == 13) return ProcessBackend::report_exit(victim.host(), *vm);
+    if (what == 13) return SimulatedBackend::report_exit(victim.host(), *vm);
     const PageNumber page{input_.ConsumeIntegralInRange<uint32_t>(0, Victim::kGuestPages)};
     const auto access = static_cast<Access>(what % 4);
     if (what == 9) return under_pressure(victim, [&] { victim.touch(*vm, page, access); });

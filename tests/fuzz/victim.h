@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "hypervisor/hypervisor.h"
-#include "hypervisor/process/backend.h"
+#include "hypervisor/simulated/backend.h"
 
 namespace caravan {
 
@@ -30,7 +30,7 @@ class World final : public Environment {
 // A real hypervisor with something to lose: a held template, a resident that shares its frames, and
 // a secret in the resident's own page and in every free frame. Guests have no processes; they do
 // what `touch` tells them.
-class Victim final : private ProcessBackend {
+class Victim final : private SimulatedBackend {
  public:
   static constexpr uint32_t kGuestPages = 8;
   static constexpr uint32_t kHeldPages = 4;  // The last is a page of zeros.

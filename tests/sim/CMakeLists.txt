@@ -5,7 +5,7 @@ endif()
 
 caravan_simulated_time()
 find_package(Boost REQUIRED COMPONENTS context)
-caravan_library(sim USES caravan::host caravan::process caravan::guest Boost::context)
+caravan_library(sim USES caravan::host caravan::simulated caravan::guest Boost::context)
 target_include_directories(caravan_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_options(caravan_sim INTERFACE
   LINKER:--wrap=_ZN7caravan10FrameStore7releaseENS_7FrameIdE)  # See table_watch.h.

@@ -7,7 +7,7 @@
 #include "agent/host/host.h"
 #include "agent/migrations/migrations.h"
 #include "agent/templates/templates.h"
-#include "hypervisor/process/backend.h"
+#include "hypervisor/simulated/backend.h"
 #include "sim/copy.h"
 #include "sim/random_planner.h"
 #include "sim/scheduler.h"
@@ -24,7 +24,7 @@ enum class Gap { kBeforeWork, kAfterWork };
 //
 // It is never destroyed. A killed process runs no destructors, and these would open gates and free
 // frames behind the successor's back.
-class Agent final : Platform, HostLock, ProcessBackend {
+class Agent final : Platform, HostLock, SimulatedBackend {
  public:
   static Agent& start(Machine& machine);
 

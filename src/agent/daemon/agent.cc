@@ -30,6 +30,8 @@
 #include "base/threads.h"
 #include "base/units.h"
 #include "hypervisor/process/orphans.h"
+#include "hypervisor/qemu/kind.h"
+#include "hypervisor/simulated/backend.h"
 #include "registry/calls/hosts_service.h"
 #include "registry/store/backoff.h"
 
@@ -406,7 +408,8 @@ Status run_agent(const AgentOptions& options) {
   NativePlatform platform(tls);
   NativeLock lock;
   GuestPorts guest_ports(options.listen, options.guest_ports);
-  GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
+  GuestProcesses processes({qemu::kind(options.bridge), simulated_kind()}, lock, store->arena(),
+                           spawner, guest_ports);
   Hypervisor hypervisor(lock, std::move(store), processes);
   {
     const Locked locked(lock);

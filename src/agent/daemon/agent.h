@@ -27,6 +27,7 @@ struct AgentOptions {
   Security security;
   std::filesystem::path certs;                      // The folder that `security` came from, if any.
   std::optional<std::filesystem::path> store_file;  // Keeps the arena there, and not in memory.
+  std::string bridge;          // The Linux bridge that QEMU guests join, if any.
   Duration history = 7 * 24h;  // How long the registry keeps a migration that has ended.
 };
 

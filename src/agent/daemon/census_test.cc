@@ -2,12 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include "hypervisor/process/backend.h"
+#include "hypervisor/simulated/backend.h"
 
 namespace caravan {
 namespace {
 
-class CensusTest : public testing::Test, public Environment, public ProcessBackend {
+class CensusTest : public testing::Test, public Environment, public SimulatedBackend {
  protected:
   Instant now() const override { return {}; }
   void unlocked(absl::FunctionRef<void()> work) override { work(); }

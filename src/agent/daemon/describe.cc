@@ -19,7 +19,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   description.set_address(vm.output().address().to_string());
   description.set_pid(vm.pid());
   description.set_steps(vm.execution().steps());
-  description.set_pages(vm.memory().pages());
+  description.set_pages(vm.memory().ram_pages());
   description.set_template_(vm.provenance().template_name.str());
   description.set_waiting_for_memory(vm.waiting_for_memory());
   if (!vm.alive() && vm.awaits_process) {
@@ -42,6 +42,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
       if ((*outbound)->dry_run()) description.clear_migration();  // No command could find it.
     }
   }
+  if (const auto own = vm.instance().own_address()) description.set_address(own->to_string());
   return description;
 }
 
@@ -136,7 +137,7 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
       api::Vm& unborn = *list.add_vms();
       unborn.set_name(name);
       unborn.set_host(host.name());
-      unborn.set_pages(vm->memory().pages());
+      unborn.set_pages(vm->memory().ram_pages());
       unborn.set_state(api::Vm::UNKNOWN);
       unborn.set_note("it is being created");
     }

@@ -6,6 +6,7 @@
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
 #include "agent/daemon/emptiness.h"
+#include "agent/vms/console.h"
 #include "agent/vms/dump.h"
 #include "agent/vms/quarantine.h"
 #include "agent/vms/reconciler.h"
@@ -13,8 +14,6 @@
 #include "agent/vms/vms.h"
 #include "base/units.h"
 #include "hypervisor/recount.h"
-#include "hypervisor/simulated/scenario/layout.h"
-#include "hypervisor/simulated/scenario/workload_spec.h"
 #include "security/api_server.h"
 #include "security/grpc_security.h"
 #include "security/signs.h"
@@ -35,20 +34,6 @@ api::Names names_in(const api::VmOrder& order) {
 std::string summary(const api::StartMigrationRequest& request, const api::Migration& started) {
   return fmt::format("{} VMs to {}{}", started.vms_size(), request.destination(),
                      request.options().dry_run() ? ", as a dry run" : "");
-}
-
-// A guest that cannot boot only exits, and its caller would not hear why.
-Status check_bootable(const api::CreateVmsRequest& request, const Templates& templates) {
-  for (const auto& guest : request.guests())
-    RETURN_IF_ERROR(parse_boot_string(guest.boot()).status());
-  const api::TemplateList list = templates.list();
-  for (const api::Template& each : list.templates()) {
-    if (each.name() == request.template_name() && each.pages() < kMinGuestPages) {
-      return invalid("a VM needs at least {} pages, and template {} has {}", kMinGuestPages,
-                     each.name(), each.pages());
-    }
-  }
-  return ok();
 }
 
 // A VM that is being made holds its name here, which would keep out the VM that really has it.
@@ -320,7 +305,6 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
     std::vector<records::Vm> made;
     const auto called_off = [&] { return context->IsCancelled(); };
     const auto create = [&]() -> Status {
-      RETURN_IF_ERROR(check_bootable(*request, *templates_));
       ASSIGN_OR_RETURN(made, create_vms(*host_, *request, called_off));
       return ok();
     };
@@ -431,6 +415,24 @@ grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
         *host_, request->name(), [&](const api::Chunk& chunk) { return writer->Write(chunk); },
         [&](const Vm& vm) REQUIRES(host_lock) { return dry_run_of(vm, *migrations_) != nullptr; });
   });
+}
+
+grpc::Status Service::OpenConsole(
+    Context* context, grpc::ServerReaderWriter<api::ConsoleReply, api::ConsoleRequest>* stream) {
+  api::ConsoleRequest request;
+  api::ConsoleReply reply;
+  std::optional<ConsoleSession> session;
+  const auto exchange = [&] {
+    if (!session) session.emplace(*host_);
+    return session->exchange(request);
+  };
+  if (!stream->Read(&request)) return grpc::Status::OK;
+  // It is recorded as it opens, since it may stay open for days.
+  grpc::Status outcome =
+      record(context, {"console", "VM " + request.name()}, serve(context, &reply, exchange));
+  while (outcome.ok() && stream->Write(reply) && stream->Read(&request))
+    outcome = serve(context, &reply, exchange);
+  return outcome;
 }
 
 grpc::Status Service::Survey(Context* context, const api::Names* request, api::Census* reply) {

@@ -67,6 +67,8 @@ class Service final : public api::Agent::Service {
   grpc::Status DeleteVms(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status GetPageMap(Context*, const api::Name*, Writer<api::Chunk>*) override;
+  grpc::Status OpenConsole(
+      Context*, grpc::ServerReaderWriter<api::ConsoleReply, api::ConsoleRequest>*) override;
   grpc::Status Survey(Context*, const api::Names*, api::Census*) override;
   grpc::Status StartMigration(Context*, const api::StartMigrationRequest*,
                               api::Migration*) override;

@@ -55,7 +55,7 @@ records::Vm Host::record_of(const Vm& vm) const {
   record.set_host(name());
   record.set_uid(raw(vm.metadata().id));
   record.set_epoch(raw(vm.metadata().epoch));
-  record.set_pages(vm.memory().pages());
+  record.set_pages(vm.memory().ram_pages());
   record.set_template_name(vm.provenance().template_name.str());
   return record;
 }

@@ -8,6 +8,16 @@
 namespace caravan {
 namespace {
 
+// A group that brought part of a template may have left holes for the rest (transfer/layout.h).
+std::optional<FrameId> hole_for(const TemplateIndex::Entry& partial, uint32_t page) {
+  constexpr uint32_t kFarthest = 32;
+  for (uint32_t back = 1; back <= std::min(page, kFarthest); ++back) {
+    const FrameId frame = partial.frames[PageNumber{page - back}];
+    if (frame != kZeroFrame) return FrameId{raw(frame) + back};
+  }
+  return std::nullopt;
+}
+
 bool holds(const Host& host, FrameId frame, std::span<const std::byte> bytes) {
   return std::memcmp(host.store().arena().read(frame).data(), bytes.data(), kPageBytes) == 0;
 }
@@ -25,7 +35,8 @@ std::optional<FrameId> pin_page(const Host& host, const TemplateIdentity& known,
     frames.add(frame);
     return kZeroFrame;
   }
-  return frames.add_new(reservation);
+  return frames.add_new(reservation,
+                        here != nullptr ? hole_for(*here, frames.size()) : std::nullopt);
 }
 
 void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::string& slice) {

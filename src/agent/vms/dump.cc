@@ -104,19 +104,29 @@ class Fork final : public Reclaimable {
   bool gave_way_ = false;
 };
 
-// The VM must be paused.
-Status stream_in_place(Host& host, const Vm& vm, const ChunkWriter& write) REQUIRES(host_lock) {
+// A VM that is not paused goes on by itself at `lapses_at`.
+Status stream_in_place(Host& host, const Vm& vm, Instant lapses_at, const ChunkWriter& write)
+    REQUIRES(host_lock) {
   const GuestMemory& memory = vm.memory();
   Status written;
-  for (uint32_t next = 0; next < memory.pages() && written.ok();) {
-    std::vector<PageNumber> pages(std::min(kChunkPages, memory.pages() - next));
+  for (uint32_t next = 0; next < memory.ram_pages() && written.ok();) {
+    std::vector<PageNumber> pages(std::min(kChunkPages, memory.ram_pages() - next));
     for (PageNumber& page : pages) page = PageNumber{next++};
     const std::unique_ptr<PageReader> reader = memory.read(pages);
     host.lock.unlocked([&] {
       api::Chunk chunk;
       chunk.mutable_data()->resize(pages.size() * kPageBytes);
       reader->copy_to(std::as_writable_bytes(std::span(*chunk.mutable_data())));
-      written = check_written(write(chunk));
+      if (reader->failed()) {
+        written = error(Code::kDataLoss, "the process of VM {} has died", vm.name());
+      } else if (host.lock.now() >= lapses_at) {
+        written =
+            error(Code::kAborted,
+                  "the dump is incomplete: VM {0} has run on; run `caravan vm pause {0}` first",
+                  vm.name());
+      } else {
+        written = check_written(write(chunk));
+      }
     });
   }
   return written;
@@ -128,7 +138,9 @@ Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
   const Locked locked(host.lock);
   Fork fork(host);
   RETURN_IF_ERROR(with_vm_stopped(host, name, Activity::kDumping, [&](Vm& vm) REQUIRES(host_lock) {
-    return prolong_stop(host, vm) == kNever ? stream_in_place(host, vm, write) : fork.take(vm);
+    const Instant lapses_at = prolong_stop(host, vm);
+    const bool forks = lapses_at != kNever && !vm.memory().mapped_by_kernel();
+    return forks ? fork.take(vm) : stream_in_place(host, vm, lapses_at, write);
   }));
   return fork.stream(name, write);
 }

@@ -24,8 +24,11 @@ class VmBatch {
       REQUIRES(host_lock) {
     RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
     const GuestMemory& first = vms_.front()->memory();
+    if (!request_.has_clone_of())
+      RETURN_IF_ERROR(check_sharable(first, "template " + request_.template_name()));
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
       RETURN_IF_ERROR(add(first.pages(), [&](PageNumber page) { return first.identify(page); }));
+      RETURN_IF_ERROR(vms_.back()->execution().inherit(vms_.front()->execution()));
     }
     RETURN_IF_ERROR(merge_pages());
     RETURN_IF_ERROR(prepare(called_off));
@@ -43,13 +46,25 @@ class VmBatch {
   }
 
  private:
+  static Status check_sharable(const GuestMemory& memory, const std::string& origin) {
+    const Status fits = memory.check_sharable();
+    if (fits.ok()) return ok();
+    return error(fits.code(), "no VM can be made from {}: {}", origin, message_of(fits));
+  }
+
   // Adds the next VM, with each page sharing the frame that `origin` gives.
   Status add(uint32_t pages, absl::FunctionRef<Result<FrameId>(PageNumber)> origin)
       REQUIRES(host_lock) {
     const api::CreateVmsRequest::Guest& guest = request_.guests(static_cast<int>(vms_.size()));
+    ASSIGN_OR_RETURN(const FrameId last, origin(PageNumber{pages - 1}));
+    const bool is_default =
+        (guest.boot().empty() || guest.boot_is_default()) && guest.merged_pages().empty();
+    ASSIGN_OR_RETURN(const std::string boot, host_.hypervisor.backend().boot_for(
+                                                 host_.store().arena().read(last),
+                                                 {guest.boot(), is_default, guest.init(), pages}));
     ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
                      host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
-                                              Epoch{1}, pages, guest.boot(), Standing::kCreating}));
+                                              Epoch{1}, pages, boot, Standing::kCreating}));
     vm->activity = Activity::kCreating;
     vm->provenance().template_name = template_name_;
     vms_.push_back(vm);
@@ -83,6 +98,9 @@ class VmBatch {
     return with_vm_stopped(
         host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) REQUIRES(host_lock) {
           template_name_ = parent.provenance().template_name.str();
+          GuestMemory& memory = parent.memory();
+          memory.settle();
+          RETURN_IF_ERROR(check_sharable(memory, "VM " + parent.name()));
           Instant lapses_at = prolong_stop(host_, parent);
           const auto renew = [&]() REQUIRES(host_lock) {
             if (host_.lock.now() >= lapses_at || !parent.stopped()) {
@@ -93,10 +111,15 @@ class VmBatch {
             return ok();
           };
           const auto share = [&](PageNumber page) REQUIRES(host_lock) -> Result<FrameId> {
-            if (raw(page) % kSliceEntries == 0) RETURN_IF_ERROR(renew());
-            return parent.memory().share(page);
+            if (raw(page) % kSliceEntries == 0) {
+              RETURN_IF_ERROR(renew());
+              RETURN_IF_ERROR(
+                  memory.gather(page, std::min(kSliceEntries, memory.pages() - raw(page))));
+            }
+            return memory.share(page);
           };
-          RETURN_IF_ERROR(add(parent.memory().pages(), share));
+          RETURN_IF_ERROR(add(memory.pages(), share));
+          RETURN_IF_ERROR(vms_.back()->execution().inherit(parent.execution()));
           return renew();
         });
   }
@@ -155,8 +178,8 @@ class VmBatch {
     const auto progress = [&] {
       uint64_t sum = 0;
       for (const auto& vm : vms_)
-        sum += vm->memory().pages_dirtied() + (vm->execution().booted() ? 1 : 0) +
-               (prepared(vm) ? 1 : 0);
+        sum += vm->memory().pages_dirtied() + vm->execution().steps() +
+               (vm->execution().booted() ? 1 : 0) + (prepared(vm) ? 1 : 0);
       return sum;
     };
     // Until then they can be neither deleted nor drained, so they go if their caller does. Looks
@@ -178,8 +201,9 @@ class VmBatch {
     if ((*failure)->alive())
       return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0,
                                  private_pages());
-    return error(Code::kInternal, "VM {} exited as it started; see {}", (*failure)->name(),
-                 host_.guest_log.string());
+    const std::string why = (*failure)->execution().last_words();
+    return error(Code::kInternal, "VM {} exited as it started{}{}; see {}", (*failure)->name(),
+                 why.empty() ? "" : ": ", why, host_.guest_log.string());
   }
 
   uint64_t private_pages() const REQUIRES(host_lock) {

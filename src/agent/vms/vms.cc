@@ -173,6 +173,7 @@ Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused,
     if (orders.size() == kRemembered) orders.erase(orders.begin());
     orders.push_back({order.id(), vm->paused()});
     vm->set_paused(paused);
+    if (paused) vm->memory().settle();  // Or else it would seem to share pages that it has written.
   }
   return ok();
 }
@@ -250,12 +251,12 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
   bool written = true;
-  for (uint32_t next = 0; next < vm->memory().pages() && written;) {
+  for (uint32_t next = 0; next < vm->memory().ram_pages() && written;) {
     if (vm->metadata().standing == Standing::kGone)
       return error(Code::kAborted, "the page map is incomplete: VM {} has left {}", name,
                    host.name());
     if (vm->observer != nullptr && !in_dry_run(*vm)) return host.idle(name).status();
-    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().pages() - next));
+    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().ram_pages() - next));
     for (uint64_t& number : numbers)
       number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));
     host.lock.unlocked([&] {

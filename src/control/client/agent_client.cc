@@ -480,6 +480,23 @@ Status AgentClient::get_page_map(const std::string& name, const Sink& sink) cons
   return download(&Stub::GetPageMap, name, sink);
 }
 
+Status AgentClient::open_console(api::ConsoleRequest request, const Typist& typist) const {
+  Result<std::optional<std::string>> keys = std::nullopt;
+  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
+    const auto console = stub_->OpenConsole(&context);
+    api::ConsoleReply reply;
+    while (watchdog.await([&] { return console->Write(request) && console->Read(&reply); })) {
+      keys = typist(reply);
+      if (!keys.ok() || !*keys) break;
+      request.set_keys(**keys);
+    }
+    console->WritesDone();
+    return watchdog.await([&] { return console->Finish(); });
+  };
+  RETURN_IF_ERROR(stream(call, allowance_for(kWalkBytes)));
+  return keys.status();
+}
+
 Result<api::Census> AgentClient::survey(const Names& staying) const {
   return checked(work(&Stub::Survey, to_request(staying), allowance_for(kWalkBytes)), host_);
 }

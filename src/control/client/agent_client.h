@@ -41,6 +41,8 @@ class AgentClient {
   using Sink = std::function<Status(std::string_view bytes)>;
   // Gives the next whole pages of a template, at most 1 MiB, or nothing at the end.
   using PageSource = std::function<Result<std::string>()>;
+  // Takes a console's reply, and gives the next keys, which may be none, or nothing to hang up.
+  using Typist = std::function<Result<std::optional<std::string>>(const api::ConsoleReply&)>;
 
   AgentClient(std::string host, std::string address, std::shared_ptr<grpc::Channel> channel,
               std::string version = "", Security security = nullptr, OrdersSent sent = nullptr);
@@ -95,6 +97,7 @@ class AgentClient {
   Result<api::Workload> get_workload(const std::string& name) const;
   Status dump_vm(const std::string& name, const Sink& sink) const;
   Status get_page_map(const std::string& name, const Sink& sink) const;
+  Status open_console(api::ConsoleRequest request, const Typist& typist) const;
   Result<api::Census> survey(const Names& staying) const;
   // If the call is lost on the way, the error `is_unsettled`.
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;

@@ -1,5 +1,6 @@
 #include "hypervisor/memory/arena.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <cstring>
@@ -27,6 +28,11 @@ void Arena::copy_in(std::span<const FrameId> frames, std::span<const std::byte> 
     if (end - first >= kWorthOneCall) ::madvise(to, size, MADV_POPULATE_WRITE);
     std::memcpy(to, &bytes[first * kPageBytes], size);
   }
+}
+
+void Arena::hollow_out(FrameId frame) const {
+  ::fallocate(frames_.fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(raw(frame) * kPageBytes), kPageBytes);
 }
 
 }  // namespace caravan

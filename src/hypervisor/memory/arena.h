@@ -58,6 +58,9 @@ class Arena {
   // Fills each frame with its page of `bytes`, and passes over those of the zero frame.
   void copy_in(std::span<const FrameId> frames, std::span<const std::byte> bytes) const;
 
+  // Returns the memory behind a frame that stays in use, and unmaps it from every process.
+  void hollow_out(FrameId frame) const;
+
   bool absent(FrameId frame) const { return flag(frame).load(std::memory_order_acquire); }
   void set_absent(FrameId frame, bool absent) const {
     flag(frame).store(absent, std::memory_order_release);

@@ -160,6 +160,11 @@ void FrameStore::release(FrameId frame) {
   if (before == 1) free_if_unused(frame);
 }
 
+void FrameStore::unpin(FrameId frame) {
+  --records_[frame].pins;
+  free_if_unused(frame);
+}
+
 bool FrameStore::take_over(FrameId frame) {
   if (references(frame) != 1 || pinned(frame)) return false;
   end_life(frame);
@@ -230,6 +235,19 @@ std::optional<FrameId> Reservation::allocate(Fill fill, FreeList::Extent* extent
   return frame.id;
 }
 
+std::optional<FrameId> Reservation::allocate_pinned(std::optional<FrameId> wanted) {
+  const bool is_free =
+      wanted && raw(*wanted) <= store_.capacity() && store_.free_list_.contains(*wanted);
+  FreeList::Extent just_that =
+      is_free ? FreeList::Extent{raw(*wanted), raw(*wanted) + 1} : FreeList::Extent{};
+  const std::optional<FrameId> frame = allocate(Fill::kAnything, is_free ? &just_that : nullptr);
+  if (frame) {
+    ++store_.records_[*frame].pins;
+    store_.release(*frame);
+  }
+  return frame;
+}
+
 void Pins::add(FrameId frame) {
   frames_.push_back(frame);
   if (frame == kZeroFrame) return;
@@ -242,12 +260,9 @@ void Pins::add(std::span<const FrameId> frames) {
   for (const FrameId frame : frames) add(frame);
 }
 
-std::optional<FrameId> Pins::add_new(Reservation& reservation) {
-  const std::optional<FrameId> frame = reservation.allocate();
-  if (frame) {
-    add(*frame);
-    store_.release(*frame);
-  }
+std::optional<FrameId> Pins::add_new(Reservation& reservation, std::optional<FrameId> wanted) {
+  const std::optional<FrameId> frame = reservation.allocate_pinned(wanted);
+  if (frame) frames_.push_back(*frame);
   return frame;
 }
 
@@ -258,9 +273,7 @@ void Pins::drop(size_t most) {
     for (uint32_t done = 0; done < kEntriesPerHold && frames_.size() > kept; ++done) {
       const FrameId frame = frames_.back();
       frames_.pop_back();
-      if (frame == kZeroFrame) continue;
-      --store_.records_[frame].pins;
-      store_.free_if_unused(frame);
+      if (frame != kZeroFrame) store_.unpin(frame);
     }
   }
 }

@@ -78,6 +78,7 @@ class FrameStore : public FramesMutex {
     records_[frame].references += 1;
   }
   void release(FrameId frame) REQUIRES(frames_lock);
+  void unpin(FrameId frame) REQUIRES(frames_lock);  // After Reservation::allocate_pinned.
   uint32_t references(FrameId frame) const { return records_[frame].references; }
   bool pinned(FrameId frame) const REQUIRES(frames_lock) { return records_[frame].pins != 0; }
   bool in_use(FrameId frame) const REQUIRES(frames_lock) {
@@ -155,6 +156,8 @@ class Reservation {
   // had if the arena is in a file, and its file system is full.
   std::optional<FrameId> allocate(Fill fill = Fill::kAnything, FreeList::Extent* extent = nullptr)
       REQUIRES(frames_lock);
+  // A frame with only a pin. It is the one that is `wanted`, if that is free.
+  std::optional<FrameId> allocate_pinned(std::optional<FrameId> wanted) REQUIRES(frames_lock);
 
  private:
   FrameStore& store_;
@@ -174,8 +177,10 @@ class Pins {
   void add(FrameId frame) REQUIRES(frames_lock);
   // Several times faster than one by one.
   void add(std::span<const FrameId> frames) REQUIRES(frames_lock);
-  // Allocates a frame that has only this pin, until somebody retains it.
-  std::optional<FrameId> add_new(Reservation& reservation) REQUIRES(frames_lock);
+  // Allocates a frame that has only this pin, until somebody retains it. It is the one that is
+  // `wanted`, if that is free.
+  std::optional<FrameId> add_new(Reservation& reservation, std::optional<FrameId> wanted = {})
+      REQUIRES(frames_lock);
   void drop(size_t most) EXCLUDES(frames_lock);  // The newest first.
 
   size_t size() const { return frames_.size(); }

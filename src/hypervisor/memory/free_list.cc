@@ -35,6 +35,8 @@ std::optional<FreeList::Frame> FreeList::take(Extent* own) {
   // On a disk, a gap has its space already.
   if (!frame) frame = own == nullptr ? next_in(common_, disk_.has_value()) : next_in(*own, false);
   if (!frame) return std::nullopt;
+  // Its neighbours would be next, and one call does for them all.
+  if (unmap_before_reuse_ && warm_.erase(*frame)) give_back(*frame, take_warm_after(*frame));
   const bool zeroed = cold_.contains(*frame) && !disk_;
   remove(FrameId{*frame});
   least_warm_ = std::min(least_warm_, warm_.count());
@@ -74,6 +76,13 @@ std::optional<uint32_t> FreeList::choose_block(bool gaps_first) {
     from = frames_of(*frame / kBlockFrames).end;
   }
   return std::nullopt;
+}
+
+// The first block has the zero frame in it.
+std::optional<FrameId> FreeList::next_whole_block(FrameId from) const {
+  const auto block =
+      whole_blocks_.next(std::max(1U, (raw(from) + kBlockFrames - 1) / kBlockFrames));
+  return block ? std::optional(FrameId{*block * kBlockFrames}) : std::nullopt;
 }
 
 // Sees that a block has its space on the disk, if there is one.

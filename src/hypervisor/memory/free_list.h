@@ -51,6 +51,11 @@ class FreeList {
   std::optional<Frame> take(Extent* own = nullptr);
   void put(FrameId frame);
   void remove(FrameId frame);
+  // The first frame of a block that is wholly free, from this frame on.
+  std::optional<FrameId> next_whole_block(FrameId from) const;
+  // From now on a warm frame is hollowed out as it is taken, which unmaps it from every process.
+  // That is for hosts where one may keep a mapping of a frame that is no longer its own.
+  void unmap_before_reuse() { unmap_before_reuse_ = true; }
   // Of an arena that has been used before, nothing is known to be zero.
   void assume_all_warm();
   // The same of the frames from `first` up to `end`.
@@ -88,6 +93,7 @@ class FreeList {
   uint32_t trim_cursor_ = 0;
   uint32_t least_warm_ = 0;
   uint32_t surplus_ = 0;
+  bool unmap_before_reuse_ = false;
 };
 
 }  // namespace caravan

@@ -1,3 +1,1 @@
-caravan_library(process
-  USES caravan::hypervisor caravan::abi spdlog::spdlog
-  TEST_USES caravan::guest)
+caravan_library(process USES caravan::hypervisor caravan::abi spdlog::spdlog)

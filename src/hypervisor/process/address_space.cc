@@ -64,6 +64,14 @@ AddressSpace::Grant AddressSpace::allow_write(PageNumber page, Access access,
   return Grant::kSplit;
 }
 
+AddressSpace::Grant AddressSpace::make_own(PageNumber page, Reservation& reservation) {
+  unprotect(page);
+  if (at(page).writable) return Grant::kInPlace;
+  const std::optional<FrameId> fresh = reservation.allocate(Fill::kAnything, &extent_);
+  if (fresh) install(page, {*fresh, true});
+  return fresh ? Grant::kSplit : Grant::kNoFrame;
+}
+
 std::optional<FrameId> AddressSpace::vacate(PageNumber page, Reservation& reservation) {
   std::optional<FrameId> frame = write_protect(page);
   const bool in_place = store_.take_over(*frame);

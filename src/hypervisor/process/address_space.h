@@ -38,6 +38,9 @@ class AddressSpace final : public FrameAccount {
   using Grant = GuestMemory::Grant;
   Grant allow_write(PageNumber page, Access access, Reservation& reservation) REQUIRES(frames_lock);
 
+  // The same for a page whose bytes are kept elsewhere, so that its new frame is left untouched.
+  Grant make_own(PageNumber page, Reservation& reservation) REQUIRES(frames_lock);
+
   // Gives a page an absent frame of its own, read-only, for bytes that are yet to come.
   std::optional<FrameId> vacate(PageNumber page, Reservation& reservation) REQUIRES(frames_lock);
 

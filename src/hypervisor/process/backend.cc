@@ -1,28 +1,41 @@
 #include "hypervisor/process/backend.h"
 
+#include <algorithm>
+
 #include "hypervisor/process/instance.h"
-#include "hypervisor/simulated/guest/line_log.h"
 
 namespace caravan {
 
+const GuestKind& ProcessBackend::kind_of(std::string_view boot) const {
+  return **std::find_if(kinds_.begin(), kinds_.end() - 1,
+                        [&](const auto& kind) { return kind->runs(boot); });
+}
+
+Result<std::string> ProcessBackend::boot_for(PageView last_page, const GuestWishes& wishes) const {
+  const GuestKind& kind = **std::find_if(kinds_.begin(), kinds_.end() - 1,
+                                         [&](const auto& each) { return each->made(last_page); });
+  return kind.boot_for(last_page, wishes);
+}
+
 Result<std::unique_ptr<GuestInstance>> ProcessBackend::create(Hypervisor& host,
                                                               const GuestSpec& spec) {
-  ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::create(spec.pages, spec.boot, LineLog::kBytes));
+  ASSIGN_OR_RETURN(std::unique_ptr<ProcessGuest> guest, kind_of(spec.boot).create(host, spec));
   if (spec.standing == Standing::kArriving) {
-    ControlBlock& control = region.control();
+    ControlBlock& control = guest->region().control();
     control.started = true;
     control.prepared = true;
     control.lease_end = control.turn_away_at = Instant{};
   }
   ++newcomers_;
-  return std::make_unique<ProcessGuest>(host, std::move(region));
+  return guest;
 }
 
-std::shared_ptr<Vm> ProcessBackend::take_over(Hypervisor& host, GuestRegion region) {
+std::shared_ptr<Vm> ProcessBackend::take_over(Hypervisor& host, GuestRegion region) const {
   const Metadata& metadata = AgentArea::of(region).metadata;
   if (metadata.standing == Standing::kGone || host.find(metadata.name.str())) return nullptr;
   ProcessGuest::recover(host.store(), region);
-  return host.adopt(std::make_unique<ProcessGuest>(host, std::move(region)));
+  const GuestKind& kind = kind_of(region.boot());
+  return host.adopt(kind.reopen(host, std::move(region)));
 }
 
 Status ProcessBackend::launch(const std::shared_ptr<Vm>& vm) {

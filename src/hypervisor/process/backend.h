@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "base/socket.h"
 #include "hypervisor/backend.h"
@@ -9,8 +11,9 @@
 namespace caravan {
 
 class GuestRegion;
+class ProcessGuest;
 
-// Whatever executes a simulated guest: a process for the agent, an object for the simulator.
+// Whatever executes a guest: a process for the agent, an object for the simulator.
 // Destroying the handle leaves the guest as it is.
 class GuestProcess {
  public:
@@ -23,18 +26,50 @@ class GuestProcess {
   virtual Endpoint address() const = 0;  // Of its client port.
 };
 
-// Makes simulated guests, and leaves it to a subclass to start and to watch their processes.
+// What sets one kind of guest apart from the others.
+class GuestKind {
+ public:
+  virtual ~GuestKind() = default;
+
+  // Whether memory that ends with this page, or a guest with this `boot`, is of this kind.
+  virtual bool made(PageView last_page) const = 0;
+  virtual bool runs(std::string_view boot) const = 0;
+
+  // These three are as for a Backend.
+  virtual Result<std::string> boot_for(PageView last_page, const GuestWishes& wishes) const = 0;
+  virtual Status check_arrival(Hypervisor& /*host*/, const Arrival& /*guest*/) const {
+    return ok();
+  }
+  virtual Result<std::unique_ptr<ProcessGuest>> create(Hypervisor& host,
+                                                       const GuestSpec& spec) const = 0;
+  // For a region that an earlier agent's `create` made.
+  virtual std::unique_ptr<ProcessGuest> reopen(Hypervisor& host, GuestRegion region) const = 0;
+  // The program that executes it, and any flags for that.
+  virtual std::vector<std::string> command() const = 0;
+};
+
+// The last is the default, which takes whatever the others do not.
+using GuestKinds = std::vector<std::shared_ptr<const GuestKind>>;
+
+// Makes guests of several kinds, and leaves it to a subclass to start and to watch their processes.
 class ProcessBackend : public Backend {
  public:
+  explicit ProcessBackend(GuestKinds kinds) : kinds_(std::move(kinds)) {}
+
+  Result<std::string> boot_for(PageView last_page, const GuestWishes& wishes) const final;
+  Status check_arrival(Hypervisor& host, const Arrival& guest) const final {
+    return kind_of(guest.boot).check_arrival(host, guest);
+  }
   Result<std::unique_ptr<GuestInstance>> create(Hypervisor& host, const GuestSpec& spec) final;
   Status launch(const std::shared_ptr<Vm>& vm) final;
 
   // Adopts a guest that an earlier agent left in this host's arena. Null if it is gone.
-  static std::shared_ptr<Vm> take_over(Hypervisor& host, GuestRegion region);
+  std::shared_ptr<Vm> take_over(Hypervisor& host, GuestRegion region) const;
   // Call it in place of Hypervisor::guest_exited. It may release the lock.
   static void report_exit(Hypervisor& host, Vm& vm);
 
  protected:
+  const GuestKind& kind_of(std::string_view boot) const;
   // How many guests were made since the last call. Each is about to want a process.
   int take_newcomers() { return std::exchange(newcomers_, 0); }
 
@@ -42,6 +77,7 @@ class ProcessBackend : public Backend {
   // It may release the lock. A VM that has had a process before gets the same address again.
   virtual Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) = 0;
 
+  const GuestKinds kinds_;
   int newcomers_ = 0;
 };
 

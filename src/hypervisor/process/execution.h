@@ -9,8 +9,9 @@
 
 namespace caravan {
 
-// A simulated guest pauses at its Gate, which is at once unless it is in the middle of a batch.
-class ProcessExecution final : public Execution {
+// A guest that pauses at its Gate. Unless its kind says otherwise, its CpuState is all of its
+// state.
+class ProcessExecution : public Execution {
  public:
   ProcessExecution(const Environment& environment, const GuestRegion& region)
       : environment_(environment), region_(region) {}

@@ -55,9 +55,13 @@ void unwatch(const Fd& epoll, const GuestHandles& handles) {
 
 }  // namespace
 
-GuestProcesses::GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner,
-                               GuestPorts& ports)
-    : lock_(lock), arena_(arena), spawner_(spawner), ports_(ports) {
+GuestProcesses::GuestProcesses(GuestKinds kinds, HostLock& lock, const Arena& arena,
+                               const Spawner& spawner, GuestPorts& ports)
+    : ProcessBackend(std::move(kinds)),
+      lock_(lock),
+      arena_(arena),
+      spawner_(spawner),
+      ports_(ports) {
   insist("watch the VMs", [&] { return bool{epoll_ = Fd(::epoll_create1(EPOLL_CLOEXEC))}; });
 }
 
@@ -113,7 +117,8 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
   for (const Fd& part : share.own) descriptors.push_back(part.get());
   if (share.marks) descriptors.push_back(share.marks->get());
   ASSIGN_OR_RETURN(ProcessHandle process,
-                   spawner_.spawn({"--vm", vm.name()}, std::move(descriptors)));
+                   spawner_.spawn(kind_of(vm.execution().boot()).command(), {"--vm", vm.name()},
+                                  std::move(descriptors)));
   return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest), share.marks};
 }
 

@@ -25,7 +25,8 @@ struct Orphans;
 // Runs guests as processes, and is the thread that answers their doorbells.
 class GuestProcesses final : public ProcessBackend {
  public:
-  GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner, GuestPorts& ports);
+  GuestProcesses(GuestKinds kinds, HostLock& lock, const Arena& arena, const Spawner& spawner,
+                 GuestPorts& ports);
 
   // Takes over the guests that an earlier agent left.
   Status adopt(Orphans& orphans, Hypervisor& hypervisor) REQUIRES(host_lock);

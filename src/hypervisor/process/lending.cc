@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "hypervisor/simulated/guest/line_log.h"
 
 namespace caravan {
 
 class RedoLending::Staged final : public StagedCheckpoint {
  public:
-  Staged(RedoLending& lending, const CpuState& cpu, Excerpt replies)
-      : lending_(lending), cpu_(cpu), replies_(std::move(replies)), frames_(lending.store_) {}
+  Staged(RedoLending& lending, std::string_view state, Excerpt replies)
+      : lending_(lending), state_(state), replies_(std::move(replies)), frames_(lending.store_) {}
 
   bool add(PageNumber page, Reservation& reservation) REQUIRES(frames_lock) {
     const std::optional<FrameId> frame = frames_.add_new(reservation);
@@ -21,11 +20,14 @@ class RedoLending::Staged final : public StagedCheckpoint {
   void fill(std::span<const std::byte> bytes) override {
     lending_.store_.arena().copy_in(frames_.frames(), bytes);
   }
-  void apply() override { lending_.apply(cpu_, pages_, replies_); }
+  void apply() override {
+    lending_.apply(lending_.prepare(state_), pages_, replies_);
+    lending_.applied();
+  }
 
  private:
   RedoLending& lending_;
-  const CpuState cpu_;
+  const std::string state_;
   const Excerpt replies_;
   Pins frames_;
   std::vector<RedoLog::Page> pages_;
@@ -54,9 +56,6 @@ Checkpoint RedoLending::take_checkpoint() {
   });
   Checkpoint::Reads& reads = checkpoint.reads.emplace();
   reads.found = read_set.take([&](PageNumber page) { reads.pages.push_back(page); });
-  const LineLog log(region_);
-  for (const PageNumber page : checkpoint.written) checkpoint.lines.push_back(log[page]);
-  for (const PageNumber page : checkpoint.written) log[page] = 0;
   return checkpoint;
 }
 
@@ -65,14 +64,22 @@ Result<std::unique_ptr<StagedCheckpoint>> RedoLending::stage(std::span<const Pag
                                                              Excerpt replies,
                                                              Reservation& reservation) {
   CHECK(written.size() <= kMaxCheckpointPages);
-  ASSIGN_OR_RETURN(const CpuState cpu, ProcessExecution::parse_state(state));
+  RETURN_IF_ERROR(check(state));
   RETURN_IF_ERROR(queue_.check_replies(replies));
-  auto staged = std::make_unique<Staged>(*this, cpu, std::move(replies));
+  auto staged = std::make_unique<Staged>(*this, state, std::move(replies));
   const FramesLocked locked(store_);
   for (const PageNumber page : written) {
     if (!staged->add(page, reservation)) return out_of_frames();
   }
   return staged;
+}
+
+Status RedoLending::check(std::string_view state) const {
+  return ProcessExecution::parse_state(state).status();
+}
+
+CpuState RedoLending::prepare(std::string_view state) {
+  return ProcessExecution::parse_state(state).value();
 }
 
 void RedoLending::apply(const CpuState& cpu, std::span<const RedoLog::Page> pages,

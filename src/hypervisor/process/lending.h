@@ -7,9 +7,9 @@
 
 namespace caravan {
 
-// A simulated guest keeps a ReadSet on loan. A checkpoint is staged in fresh frames, and applied by
+// The guest keeps a ReadSet on loan. A checkpoint is staged in fresh frames, and applied by
 // way of a RedoLog.
-class RedoLending final : public Lending {
+class RedoLending : public Lending {
  public:
   RedoLending(FrameStore& store, const GuestRegion& region, ProcessExecution& execution,
               AddressSpace& space)
@@ -26,14 +26,21 @@ class RedoLending final : public Lending {
                                                   std::string_view state, Excerpt replies,
                                                   Reservation& reservation) override;
 
+ protected:
+  virtual Status check(std::string_view state) const;
+  // Gives the CpuState that would make this the guest's state, which has passed that check.
+  virtual CpuState prepare(std::string_view state);
+  virtual void applied() {}
+
+  FrameStore& store_;
+  const GuestRegion& region_;
+  ProcessExecution& execution_;
+
  private:
   class Staged;
 
   void apply(const CpuState& cpu, std::span<const RedoLog::Page> pages, const Excerpt& replies);
 
-  FrameStore& store_;
-  const GuestRegion& region_;
-  ProcessExecution& execution_;
   AddressSpace& space_;
   ProcessQueue queue_{region_, execution_};
 };

@@ -62,20 +62,6 @@ void ArenaMemory::harvest(absl::FunctionRef<void(PageNumber)> visit) {
   region_.dirty_log().harvest(visit);
 }
 
-template <typename Change>
-bool ArenaMemory::for_each(std::span<const PageNumber> pages, Change change) const {
-  while (!pages.empty()) {
-    const auto some = pages.first(std::min<size_t>(pages.size(), kEntriesPerHold));
-    pages = pages.subspan(some.size());
-    for (const PageNumber page : some) store_.prefetch(space_.at(page).frame);
-    const FramesLocked locked(store_);
-    for (const PageNumber page : some) {
-      if (!change(page)) return false;
-    }
-  }
-  return true;
-}
-
 std::unique_ptr<PageReader> ArenaMemory::read(std::span<const PageNumber> pages) const {
   auto reader = std::make_unique<Reader>(store_);
   reader->pins().reserve(pages.size());
@@ -100,10 +86,10 @@ void ArenaMemory::map(PageNumber first, std::span<const FrameId> frames) {
 }
 
 Status ArenaMemory::forget(std::span<const PageNumber> pages, Reservation& reservation) {
-  const auto vacate = [&](PageNumber page) REQUIRES(frames_lock) {
-    return space_.vacate(page, reservation).has_value();
+  const auto forget_one = [&](PageNumber page) REQUIRES(frames_lock) {
+    return vacate(page, reservation).has_value();
   };
-  return for_each(pages, vacate) ? ok() : out_of_frames();
+  return for_each(pages, forget_one) ? ok() : out_of_frames();
 }
 
 Result<std::unique_ptr<PageWriter>> ArenaMemory::install(std::span<const PageNumber> pages,
@@ -111,7 +97,7 @@ Result<std::unique_ptr<PageWriter>> ArenaMemory::install(std::span<const PageNum
   auto writer = std::make_unique<Writer>(store_);
   writer->pins().reserve(pages.size());
   const auto claim = [&](PageNumber page) REQUIRES(frames_lock) {
-    const std::optional<FrameId> frame = space_.vacate(page, reservation);
+    const std::optional<FrameId> frame = vacate(page, reservation);
     if (frame) writer->pins().add(*frame);
     return frame.has_value();
   };

@@ -39,10 +39,11 @@ void ProcessHandle::reap() const {
   ::waitid(P_PIDFD, fd(), &ending, WEXITED | WNOHANG);
 }
 
-Result<ProcessHandle> Spawner::spawn(const std::vector<std::string>& flags,
+Result<ProcessHandle> Spawner::spawn(std::vector<std::string> command,
+                                     const std::vector<std::string>& role,
                                      std::vector<int> descriptors) const {
-  std::vector<std::string> command = {program, "--agent", claim.badge()};
-  command.insert(command.end(), flags.begin(), flags.end());
+  command.insert(command.begin() + 1, role.begin(), role.end());
+  command.insert(command.begin() + 1, {"--agent", claim.badge()});
   descriptors.insert(descriptors.begin(),
                      {SpawnOptions::kDevNull, SpawnOptions::kDevNull, log.get()});
   ASSIGN_OR_RETURN(const int pid, caravan::spawn(std::move(command), {std::move(descriptors)}));

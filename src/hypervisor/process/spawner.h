@@ -38,6 +38,12 @@ struct Spawner {
   // The process gets `descriptors` under the numbers 3, 4 and so on. It stays in our process group,
   // so that a signal to the group is a crash or a freeze of the whole host.
   Result<ProcessHandle> spawn(const std::vector<std::string>& flags,
+                              std::vector<int> descriptors) const {
+    return spawn({program}, flags, std::move(descriptors));
+  }
+  // The same for another program. The `role` comes before any flags of the command's own.
+  Result<ProcessHandle> spawn(std::vector<std::string> command,
+                              const std::vector<std::string>& role,
                               std::vector<int> descriptors) const;
 };
 

@@ -136,6 +136,7 @@ bool Borrower::needs_checkpoint(GuestIndex guest, Instant now) const {
        .reply_held = vm.lending()->queue().has_replies(state.replied_at_checkpoint),
        .out_of_credit = dirtied >= vm.execution().dirty_limit(),
        .acknowledged = state.sent.empty(),
+       .heavy = vm.heavy(),
        .guests_lent = lent_.size()},
       max_stall_);
 }
@@ -216,6 +217,7 @@ bool Borrower::pack_checkpoints(Message& message) {
     drop_unchanged_lines(checkpoints, hashes, message.payload);
   });
   keep_hashes(checkpoints, hashes);
+  void_noise(checkpoints, pages);
   for (const GuestIndex guest : stopped) end_pause(guest);
   return true;
 }
@@ -241,6 +243,21 @@ void Borrower::keep_hashes(const wire::Checkpoints& checkpoints, std::span<const
             hashes[std::ranges::lower_bound(pages, raw(page)) - pages.begin()]);
     }
     hashes = hashes.subspan(pages.size());
+  }
+}
+
+// Pages that died with their process must not reach the source's copy, and nor may a later
+// checkpoint that builds on them. The source passes over those that name no loan.
+void Borrower::void_noise(wire::Checkpoints& checkpoints, const PageReaders& pages) {
+  size_t first = 0;
+  for (wire::Checkpoints::Checkpoint& checkpoint : *checkpoints.mutable_checkpoints()) {
+    const size_t count = checkpoint.written().pages_size();
+    if (count > 0 && pages.failed_from(first)) {
+      Guest& state = guests_[GuestIndex{checkpoint.written().guest()}];
+      if (state.loan == checkpoint.loan()) state.loan = 0;
+      checkpoint.set_loan(0);
+    }
+    first += count;
   }
 }
 
@@ -294,7 +311,7 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
   if (!repeats) describe_lines(taken.lines, checkpoint);
-  pages.add(vm.memory(), to_send);
+  if (!to_send.empty()) pages.add(vm.memory().read_written(to_send), to_send.size());
   Excerpt replies = vm.lending()->queue().replies(repeats ? state.replied_at_acknowledgement
                                                           : state.replied_at_checkpoint);
   state.replied_at_checkpoint = replies.end();
@@ -347,7 +364,9 @@ void Borrower::share_credit() {
   const uint64_t allowed = credit_.allowance(lent_.size(), debt_, checkpoint_pages_);
   for (const GuestIndex guest : guests) {
     Guest& state = guests_[guest];
-    state.brake.set(*group_[guest], state.dirtied_at_acknowledgement + allowed, destination_.now());
+    const uint64_t own =
+        group_[guest]->heavy() ? policy::allowance_if_heavy(allowed, checkpoint_pages_) : allowed;
+    state.brake.set(*group_[guest], state.dirtied_at_acknowledgement + own, destination_.now());
   }
 }
 
@@ -363,13 +382,19 @@ void Borrower::end(GuestIndex guest) {
   state.stop_asked_at = kNever;
 }
 
+void Borrower::abandon(GuestIndex guest) {
+  if (std::ranges::count(lent_, guest) > 0) group_[guest]->lending()->abandon();
+  end(guest);
+}
+
 void Borrower::roll_back(GuestIndex guest) {
   const Vm& vm = *group_[guest];
   Guest& state = guests_[guest];
   std::vector<PageNumber> written;
+  if (vm.lending() != nullptr) written = vm.lending()->pages_lost();
   vm.memory().harvest([&](PageNumber page) { written.push_back(page); });
   state.rolled_back = with_unacknowledged(guest, std::move(written));
-  end(guest);
+  abandon(guest);
   state.sent.clear();
 }
 

@@ -59,6 +59,8 @@ class Borrower {
 
   // The guest's loan is over. It keeps the limits that it has, for the caller to lift.
   void end(GuestIndex guest);
+  // The same, for one that has been told to pause, and will be rolled back.
+  void abandon(GuestIndex guest);
   // Drops what the paused guest has done since its last receipt, apart from the pages' bytes.
   void roll_back(GuestIndex guest);
   // The pages in which it then differs from the source's copy, or may.
@@ -140,6 +142,7 @@ class Borrower {
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
   void describe_parts(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint) const;
+  void void_noise(wire::Checkpoints& checkpoints, const PageReaders& pages);
   void keep_hashes(const wire::Checkpoints& checkpoints, std::span<const uint64_t> hashes);
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, PageReaders& pages);
 

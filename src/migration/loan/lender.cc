@@ -27,6 +27,8 @@ void Lender::prepare() {
   for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
   if (at_end(protocol_.state().commit) || !group_.lendable()) return;
   checkpoint_pages_ = policy::staging_pages(host_.store().room(), Lending::kMaxCheckpointPages);
+  if (std::ranges::any_of(group_, &Vm::heavy) && !policy::allows_heavy_loan(checkpoint_pages_))
+    checkpoint_pages_ = 0;
   set_aside(staging_, checkpoint_pages_, host_, *this);
 }
 
@@ -210,6 +212,8 @@ void Lender::check_reads(Staged& checkpoint) const {
     }
     for (const auto& [page, hash] : check.then_written) lost_writes[page] = hash;
   }
+  if (checkpoint.hash_written)
+    pages.insert(pages.end(), checkpoint.written.begin(), checkpoint.written.end());
   if (pages.empty()) return;
 
   const std::unique_ptr<PageReader> reader = group_[checkpoint.guest]->memory().read(pages);
@@ -232,6 +236,7 @@ void Lender::fill(std::span<Staged> checkpoints) {
                                     [](const Check& check) { return !check.pages.empty(); });
     if (!checkpoint.lines.empty()) checkpoint.before = vm.memory().read(checkpoint.written);
     checkpoint.kept = audit_.kept(checkpoint.guest);
+    checkpoint.hash_written = vm.mortal() && !audit_.complete(checkpoint.guest);
   }
   if (!any_work) return;
 
@@ -285,6 +290,10 @@ void Lender::judge(GuestIndex guest) {
   if (!digests.theirs || !audit_.complete(guest) || protocol_.state().facts.trouble) return;
   const std::optional<Mismatch> mismatch = audit_.compare(guest, *digests.theirs);
   digests = {.match = !mismatch};
+  if (const Vm& vm = *group_[guest]; mismatch && !vm.runnable()) {
+    return source_.tell(protocol::GiveUp{
+        fmt::format("the process of VM {} died on {}", vm.name(), source_.terms().source)});
+  }
   mismatch ? report(*mismatch) : source_.tell(protocol::Audited{guest});
 }
 

@@ -79,6 +79,7 @@ class Lender final : public Reclaimable {
     // The places in `written` of pages that are only repeated. The last check is of those.
     std::vector<size_t> repeated;
     Audit::Kept kept;
+    bool hash_written = false;  // The audit still needs those pages, and no read set has them.
     std::vector<std::pair<PageNumber, uint64_t>> hashed;  // As they are here.
     std::unique_ptr<StagedCheckpoint> replacement;        // Null if unwanted, or frames ran out.
     // If `bytes` has only some lines: which, the pages with the others, and what they must come to.

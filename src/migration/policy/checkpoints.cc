@@ -8,6 +8,7 @@ namespace caravan::policy {
 
 bool checkpoint_due(const SinceCheckpoint& guest, Duration max_stall) {
   if (guest.reply_held) return true;
+  if (guest.heavy) return guest.out_of_credit && guest.pages_dirtied > 0;
   // A checkpoint costs as much as several pages. So in a crowd, those that no reply waits for are
   // put off, and the longer the less they hold.
   constexpr Duration kTurnOfEach = 250us;
@@ -42,5 +43,14 @@ Staging staging_of(uint32_t frames_left, uint32_t staging_pages) {
 }
 
 bool allows_loan(uint32_t checkpoint_pages) { return checkpoint_pages > kOvershootPages; }
+
+bool allows_heavy_loan(uint32_t checkpoint_pages) {
+  return checkpoint_pages >= 4 * kHeavyCreditPages;
+}
+
+// It writes on while it stops, so half of a checkpoint is kept free.
+uint64_t allowance_if_heavy(uint64_t allowance, uint32_t checkpoint_pages) {
+  return std::min<uint64_t>(std::max<uint64_t>(allowance, kHeavyCreditPages), checkpoint_pages / 2);
+}
 
 }  // namespace caravan::policy

@@ -19,7 +19,8 @@ struct SinceCheckpoint {
   bool reply_held = false;
   bool out_of_credit = false;
   bool acknowledged = true;  // That checkpoint, and so all before it.
-  size_t guests_lent = 1;    // Itself included.
+  bool heavy = false;
+  size_t guests_lent = 1;  // Itself included.
 };
 
 bool checkpoint_due(const SinceCheckpoint& guest, Duration max_stall);
@@ -40,5 +41,8 @@ uint32_t staging_pages(uint32_t free_frames, uint32_t most_pages);
 Staging staging_of(uint32_t frames_left, uint32_t staging_pages);
 // Whether a guest can be kept within checkpoints of this size.
 bool allows_loan(uint32_t checkpoint_pages);
+bool allows_heavy_loan(uint32_t checkpoint_pages);
+// What a heavy guest may owe, if any other may owe `allowance`.
+uint64_t allowance_if_heavy(uint64_t allowance, uint32_t checkpoint_pages);
 
 }  // namespace caravan::policy

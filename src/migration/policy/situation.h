@@ -73,6 +73,7 @@ struct Situation {
   Duration round_trip{};
   LinkFigures link;
   ReturnFigures back;
+  bool heavy = false;  // Some guest is: see Lending::heavy.
   Staging staging = Staging::kNone;
   bool clients_outrun_link = false;  // A loan has ended over what its clients asked for.
   bool may_hand_over = true;         // A guest that left now would find a lease, and etcd.

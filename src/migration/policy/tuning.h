@@ -166,6 +166,8 @@ inline constexpr double kLeastCreditPages = 16;
 inline constexpr double kShareOfFreeCredit = 0.5;
 // Pages that a guest can dirty past its limit: its client pages, and a step that is under way.
 inline constexpr uint32_t kOvershootPages = 32;
+// With less, a heavy guest would be checkpointed in the middle of a request.
+inline constexpr uint32_t kHeavyCreditPages = 256;
 
 // ---- Checkpoints
 

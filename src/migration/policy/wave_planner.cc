@@ -69,7 +69,7 @@ void WavePlanner::choose_mode(const Situation& now) {
   lends_ = loans(now) != Loans::kNone && !(loans_fail && can_stop(now));
   Mode mode = asked_;
   if (!lends_ || ladder_.step() > Step::kFree || now.clients_outrun_link ||
-      (asked_ == Options::AUTO && loans(now) < Loans::kLong)) {
+      (asked_ == Options::AUTO && (loans(now) < Loans::kLong || now.heavy))) {
     mode = Options::PRECOPY;
   } else if (asked_ == Options::AUTO) {
     mode = mode_ == Options::RELAY || loans_pay(now) ? Options::RELAY : Options::PRECOPY;
@@ -139,7 +139,7 @@ Guests WavePlanner::due(const Situation& now) {
   follow_places(now);
   const bool at_once = mode_ == Options::POSTCOPY;
   // Shares are never resent, so they cost nothing to send early, and spare every guest its faults.
-  if (now.link.pages_per_s == 0 || (!at_once && now.shares_left > 0)) return {};
+  if (now.link.pages_per_s == 0 || ((!at_once || now.heavy) && now.shares_left > 0)) return {};
   if (wave_.empty() && ready_.empty()) form_wave(now);
   const bool copied =
       !wave_.empty() && (frames_of(now, wave_.guests()) <= may_lack_ || wave_.converged(now));

@@ -209,6 +209,18 @@ Next on(const InDoubt& state, Tick, Reaction& reaction) {
   return decide(state.progress, state.round, reaction.look);
 }
 
+// A mortal guest can die for as long as etcd takes to answer.
+bool regrets_abort(const Deciding& state, const Facts& facts, Look look) {
+  return state.proposal == Outcome::kAbort && !facts.never_gave_leave &&
+         decide(state.progress, state.round, look).proposal != Outcome::kAbort;
+}
+
+// Only another write can settle the one that may have left, even if no guest is held here any more.
+Next on(const Deciding& state, const In<Tick, Reachable> auto&, Reaction& reaction) {
+  if (!regrets_abort(state, reaction.facts, reaction.look)) return kStay;
+  return Deciding{state.progress, state.round, Outcome::kCommit};
+}
+
 // The destination will never propose `commit`, so unless this end has, there is no more doubt.
 // A retraction may be on its way, so that is seen through before there is another attempt.
 Next on(Deciding state, Declined, Reaction& reaction) {
@@ -433,7 +445,7 @@ std::optional<Request> request(const State& state, const Facts& facts, Look look
     return Decide{s->round, Outcome::kAbort, /*retry=*/true};
   }
   if (const auto* s = std::get_if<Deciding>(&state)) {
-    if (!s->proposal) return Read{s->round};
+    if (!s->proposal || regrets_abort(*s, facts, look)) return Read{s->round};
     return Decide{s->round, *s->proposal,
                   s->proposal == Outcome::kAbort && may_retry(s->round, facts)};
   }

@@ -128,9 +128,10 @@ State recall(const Lent& state, bool gently, GuestIndex guest, Reaction& reactio
                    gently ? std::optional(state.checkpoint) : std::nullopt};
 }
 
+// One that has died here has no home to come to, and may yet commit.
 Next on(const Lent& state, const In<Wanted, RegistryAway> auto&, GuestIndex guest,
         Reaction& reaction) {
-  if (state.has_leave) return kStay;
+  if (state.has_leave || reaction.look(guest) == Holding::kNothing) return kStay;
   return recall(state, /*gently=*/!state.standing_until, guest, reaction);
 }
 

@@ -90,6 +90,7 @@ TEST(SourceLoan, TheWayHome) {
   const std::string taken = "Reconciling(2 10200ms), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)";
   EXPECT_EQ("", failures<State>({
       {lent, Wanted{kA}, asked, kLeased},
+      {lent, Wanted{kA}, "", kLeased, {kA}},
       {lent, RegistryAway{}, asked, kLeased},
       {Lent{2, false, 0, at(11s)}, Wanted{kA}, taken, kLeased},
       {lent, LinkLost{}, told, kLeased},

@@ -155,6 +155,7 @@ SourceProtocol recover_source(const Terms& terms, const Guests& kept, const Gues
   for (const GuestIndex guest : ahead) loans.at(raw(guest)) = source_loan::Ahead{};
   Facts facts = after_restart(terms.source, now + kLeaseWait);
   facts.dead_there = ahead;
+  facts.never_gave_leave = !leave;
   source_commit::Deciding commit =
       source_commit::decide({.kept = kept}, {0, terms.all_guests(), attempt}, look);
   if (!leave) commit.proposal = Outcome::kAbort;

@@ -87,6 +87,7 @@ struct Facts {
   // On the source. It is the destination that has to commit, so etcd counts as away until both can
   // reach it.
   bool peer_lacks_registry = false;
+  bool never_gave_leave = false;  // On a source that has restarted. Only `abort` can then win.
 
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }
   // There is always a moment between two links, but a peer that has gone silent may be dead.

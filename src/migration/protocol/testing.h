@@ -32,6 +32,7 @@ concept Struct = std::is_aggregate_v<T> && !std::ranges::range<T>;
 template <Struct T>
 void for_each_field(const T& value, auto visit) {
   constexpr size_t kFields = [] {
+    if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}, {}, {}, {}}; }) return 10;
     if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}, {}, {}}; }) return 9;
     if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}, {}}; }) return 8;
     if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}}; }) return 7;
@@ -70,6 +71,9 @@ void for_each_field(const T& value, auto visit) {
   } else if constexpr (kFields == 9) {
     const auto& [a, b, c, d, e, f, g, h, i] = value;
     visit_all(a, b, c, d, e, f, g, h, i);
+  } else if constexpr (kFields == 10) {
+    const auto& [a, b, c, d, e, f, g, h, i, j] = value;
+    visit_all(a, b, c, d, e, f, g, h, i, j);
   }
 }
 

@@ -41,7 +41,7 @@ void Packer::list_undone(const Selection& selection, wire::Frames& frames, Pins&
   }
 }
 
-void Packer::pack(Selection& selection, Message& message) {
+bool Packer::pack(Selection& selection, Message& message) {
   message.clear();
   wire::Frames& frames = *message.header.mutable_frames();
   frames.set_stamp(selection.stamp);
@@ -70,6 +70,7 @@ void Packer::pack(Selection& selection, Message& message) {
     pages.copy_to(message.payload.pages(shares.size(), pages.size()));
     copy_from(undone, shares.size() + pages.size());
   });
+  return !pages.failed();
 }
 
 bool Packer::pack_queued(Message& message) {
@@ -81,8 +82,10 @@ bool Packer::pack_queued(Message& message) {
   std::shared_ptr<Selection> selection = std::move(queue_.front());
   queue_.pop_front();
   lock.unlock();
-  pack(*selection, message);
-  return true;
+  if (pack(*selection, message)) return true;
+  lock.lock();
+  queue_.push_front(std::move(selection));
+  return false;
 }
 
 void Packer::enqueue(std::vector<std::shared_ptr<Selection>> selections) {

@@ -37,10 +37,10 @@ class Packer {
   Packer(Hypervisor& host, const Group& group, const ShareMap& shares)
       : store_(host.store()), environment_(host.environment()), group_(group), shares_(shares) {}
 
-  // Call it with no lock.
-  void pack(Selection& selection, Message& message);
+  // Call it with no lock. False if the message has noise in it: see PageReader::failed.
+  [[nodiscard]] bool pack(Selection& selection, Message& message);
   // Packs the first of the queue, with no lock. False if the caller should take the host's lock,
-  // top the queue up and `take` from it: the queue is empty, or has just fallen to half.
+  // top the queue up and `take` from it: the queue is empty, has just fallen to half, or had noise.
   bool pack_queued(Message& message);
 
   void enqueue(std::vector<std::shared_ptr<Selection>> selections);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <utility>
@@ -13,9 +14,11 @@ namespace caravan {
 class PageReaders {
  public:
   void add(const GuestMemory& memory, std::span<const PageNumber> pages) {
-    if (pages.empty()) return;
-    readers_.emplace_back(size_, memory.read(pages));
-    size_ += pages.size();
+    if (!pages.empty()) add(memory.read(pages), pages.size());
+  }
+  void add(std::unique_ptr<PageReader> reader, size_t pages) {
+    readers_.emplace_back(size_, std::move(reader));
+    size_ += pages;
   }
   size_t size() const { return size_; }
 
@@ -25,6 +28,14 @@ class PageReaders {
   }
   void copy_to(std::span<std::byte> to) const {
     for (const auto& [first, reader] : readers_) reader->copy_to(to.subspan(first * kPageBytes));
+  }
+  // As in PageReader::failed: of any batch, or of the one that begins at this place.
+  bool failed() const {
+    return std::ranges::any_of(readers_, [](const auto& each) { return each.second->failed(); });
+  }
+  bool failed_from(size_t first) const {
+    return std::ranges::any_of(
+        readers_, [&](const auto& each) { return each.first == first && each.second->failed(); });
   }
 
  private:

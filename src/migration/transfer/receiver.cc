@@ -90,6 +90,7 @@ Receiver::Receiver(Hypervisor& host, const Group& group, Reservation& reservatio
     guests_.emplace_back(guest.pages(), store_);
     pages_to_map_ += guest.pages();
   }
+  if (mapped_by_kernel()) layout_.emplace(store_, shares_);
 }
 
 wire::Accept Receiver::link() {
@@ -117,11 +118,44 @@ wire::Accept Receiver::link() {
   return accept;
 }
 
+bool Receiver::mapped_by_kernel() const {
+  return std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
+}
+
+Status Receiver::check_guests() {
+  const uint64_t breaks = layout_ ? count_breaks() : 0;
+  for (const wire::Offer::Guest& guest : offer_.guests()) {
+    const Arrival arrival{guest.boot(), guest.pages(), guest.mappings() + breaks};
+    if (const Status fit = host_.backend().check_arrival(host_, arrival); !fit.ok())
+      return error(fit.code(), "VM {}: {}", guest.name(), message_of(fit));
+  }
+  return ok();
+}
+
+// Between the shares and their frames, if they were placed now.
+uint32_t Receiver::count_breaks() {
+  ShareLayout layout = *layout_;
+  Breaks breaks;
+  for (uint32_t share = 0; share < to_place_.size(); host_.environment().yield()) {
+    const FramesLocked locked(store_);
+    for (const uint32_t end = std::min(share + kSliceEntries, to_place_.size()); share < end;
+         ++share) {
+      if (to_place_.contains(share)) {
+        breaks.add(share, raw(layout.frame_for(ShareId{share}).value_or(kZeroFrame)));
+      } else if (const FrameId linked = shares_[ShareId{share}].frame; linked != kZeroFrame) {
+        breaks.add(share, raw(linked));
+      }
+    }
+  }
+  return breaks.count();
+}
+
 Result<bool> Receiver::place_some() {
   const FramesLocked locked(store_);
   std::optional<uint32_t> share = 0;
   for (uint32_t placed = 0; placed < kSliceEntries && (share = to_place_.take(*share)); ++placed) {
-    const std::optional<FrameId> frame = pins_.add_new(reservation_);
+    const std::optional<FrameId> frame =
+        pins_.add_new(reservation_, layout_ ? layout_->frame_for(ShareId{*share}) : std::nullopt);
     if (!frame) return out_of_frames();
     store_.arena().set_absent(*frame, true);
     shares_[ShareId{*share}] = store_.identity(*frame);
@@ -280,6 +314,7 @@ Status Receiver::share_again(const wire::Frames::Undone& undone, uint32_t stamp,
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(undone.guest()));
   GuestMemory& memory = group_[guest]->memory();
   if (undone.page() >= memory.pages()) return protocol_error("there is no page {}", undone.page());
+  if (memory.mapped_by_kernel()) return protocol_error("that VM can take no other shares");
   const std::array page{PageNumber{undone.page()}};
   const ShareId share{undone.share()};
   Guest& state = state_of(guest);
@@ -333,7 +368,9 @@ Status Receiver::land(const wire::Frames& frames, const Payload& payload, HugePa
   for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
   if (payload.size() != count * kPageBytes) return protocol_error("frames without their bytes");
 
-  if (!mapped() && !frames.undone().empty()) return protocol_error("pages came before their table");
+  if (!mapped() && std::cmp_greater(count, frames.shares_size()) &&
+      (layout_ || !frames.undone().empty()))
+    return protocol_error("pages came before their table");
   for (size_t next = count - frames.undone_size(); const auto& undone : frames.undone())
     RETURN_IF_ERROR(share_again(undone, frames.stamp(), payload.pages(next++, 1)));
 

@@ -13,6 +13,7 @@
 #include "hypervisor/hypervisor.h"
 #include "hypervisor/memory/huge_pages.h"
 #include "migration/transfer/group.h"
+#include "migration/transfer/layout.h"
 #include "migration/transfer/message.h"
 
 namespace caravan {
@@ -40,6 +41,11 @@ class Receiver {
 
   // Finds the template frames that are here already. It yields.
   wire::Accept link();
+  // Then this says whether the host could run the guests on the frames that they would get. It
+  // releases the lock.
+  Status check_guests();
+  // Whether any of them is GuestMemory::mapped_by_kernel.
+  bool mapped_by_kernel() const;
   // Gives a slice of the other shares their frames, in the order that they will be sent. Returns
   // whether there are more. Once there are none, shares may land and Maps may be installed.
   Result<bool> place_some();
@@ -113,6 +119,7 @@ class Receiver {
   };
 
   Guest& state_of(GuestIndex guest) { return guests_.at(raw(guest)); }
+  uint32_t count_breaks();
   Status check(ShareId share) const REQUIRES(frames_lock);
   // The frame that each page of a Map shares, or kPrivatePage.
   Result<std::vector<FrameId>> decode(const wire::Map& map, uint32_t pages) const;
@@ -136,6 +143,7 @@ class Receiver {
   SparseArray<ShareId, FrameIdentity> shares_ GUARDED_BY(frames_lock);
   Bitmap arrived_shares_ GUARDED_BY(frames_lock);
   Bitmap to_place_;
+  std::optional<ShareLayout> layout_;  // If the order of the frames matters.
   Pins pins_{store_};
   // Held to make pages present, and from finding a running guest's page absent to replacing it.
   Mutex presence_;

@@ -14,9 +14,12 @@ Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
       distrusted_(group.size()) {}
 
 bool Sender::may_survey() const {
-  // More would only wait for frames_lock.
+  // More would only wait for frames_lock. Guests that are walked side by side take their shares'
+  // numbers by turns, and each turn would cost a guest that the kernel maps another mapping.
   constexpr uint32_t kMostAtOnce = 4;
-  return surveys_begun_ < group_.size() && surveying_ < kMostAtOnce;
+  return surveys_begun_ < group_.size() &&
+         surveying_ <
+             (group_[GuestIndex{surveys_begun_}]->memory().mapped_by_kernel() ? 1 : kMostAtOnce);
 }
 
 bool Sender::survey_some() {
@@ -39,6 +42,7 @@ bool Sender::survey_some() {
 void Sender::take_in(Survey survey) {
   const GuestIndex guest{surveyed_++};
   private_pages_ += survey.backlog.size();
+  mappings_.push_back(group_[guest]->memory().mapped_by_kernel() ? survey.breaks.count() + 1 : 0);
   backlogs_[guest] = std::move(survey.backlog);
   maps_of_.push_back(survey.maps.size());
   std::ranges::move(survey.maps, std::back_inserter(maps_));
@@ -47,8 +51,12 @@ void Sender::take_in(Survey survey) {
 }
 
 void Sender::describe(wire::Offer& offer) const {
-  for (const auto& vm : group_) {
+  uint64_t overhead = 0;
+  for (size_t i = 0; const auto& vm : group_) {
     wire::Offer::Guest& guest = *offer.add_guests();
+    overhead +=
+        vm->frames().pages_held() - std::min(vm->frames().pages_held(), vm->memory().pages());
+    guest.set_mappings(mappings_[i++]);
     guest.set_name(vm->name());
     guest.set_pages(vm->memory().pages());
     guest.set_boot(std::string(vm->execution().boot()));
@@ -58,7 +66,7 @@ void Sender::describe(wire::Offer& offer) const {
   const FramesLocked locked(store_);
   offer.mutable_templates()->Add(shares_.templates().begin(), shares_.templates().end());
   offer.set_share_numbers(shares_.numbers());
-  offer.set_frames(footprint());
+  offer.set_frames(footprint() + overhead);
 }
 
 Status Sender::accept(const wire::Accept& accept) {
@@ -165,7 +173,7 @@ std::optional<ShareId> Sender::share_at(GuestIndex guest, PageNumber page) const
 }
 
 bool Sender::maps_share_or_zeros(GuestIndex guest, PageNumber page) const {
-  return sharing_ &&
+  return sharing_ && !group_[guest]->memory().mapped_by_kernel() &&
          (group_[guest]->memory().identify(page) == kZeroFrame || share_at(guest, page));
 }
 
@@ -250,7 +258,7 @@ bool Sender::Batch::pack(Message& message) {
   CHECK(selections_.size() == 1);
   stamp();
   sender_.host_.environment().concurrently(
-      [&] { sender_.packer().pack(*selections_.front(), message); });
+      [&] { has_noise_ = !sender_.packer().pack(*selections_.front(), message); });
   return true;
 }
 

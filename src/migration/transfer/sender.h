@@ -9,6 +9,7 @@
 #include "hypervisor/hypervisor.h"
 #include "migration/transfer/backlog.h"
 #include "migration/transfer/group.h"
+#include "migration/transfer/layout.h"
 #include "migration/transfer/message.h"
 #include "migration/transfer/packer.h"
 #include "migration/transfer/share_map.h"
@@ -38,6 +39,7 @@ class Sender {
 
     // Copies its one message, with the lock released. False if it has no frames.
     bool pack(Message& message);
+    bool has_noise() const { return has_noise_; }  // Once it is packed. See PageReader::failed.
     // Leaves its messages in the Packer's queue.
     void enqueue();
 
@@ -53,6 +55,7 @@ class Sender {
     const size_t capacity_;
     size_t size_ = 0;
     std::vector<std::shared_ptr<Selection>> selections_;
+    bool has_noise_ = false;
   };
 
   struct Counts {
@@ -121,6 +124,7 @@ class Sender {
   const Group& group_;
   const bool sharing_;
 
+  std::vector<uint32_t> mappings_;        // Of each guest, for the offer.
   std::map<GuestIndex, Survey> surveys_;  // Those that have overtaken an earlier one.
   uint32_t surveys_begun_ = 0;
   uint32_t surveying_ = 0;

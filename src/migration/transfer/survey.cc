@@ -29,6 +29,7 @@ Survey Survey::of(GuestIndex guest, const GuestMemory& memory, ShareMap* shares)
           survey.backlog.add_unwritten(page);
         } else {
           writer.add(page, share);
+          survey.breaks.add(raw(page), raw(share));
         }
       }
     }

@@ -5,6 +5,7 @@
 
 #include "hypervisor/guest_memory.h"
 #include "migration/transfer/backlog.h"
+#include "migration/transfer/layout.h"
 #include "migration/transfer/share_map.h"
 
 namespace caravan {
@@ -16,6 +17,7 @@ struct Survey {
   // that changes meanwhile may be wrong, but that page is in the dirty log.
   static Survey of(GuestIndex guest, const GuestMemory& memory, ShareMap* shares);
 
+  Breaks breaks;
   Backlog backlog;                // Its private pages. Without a ShareMap, all of its memory is.
   std::vector<std::string> maps;  // Encoded, which takes an eighth of the room.
 };

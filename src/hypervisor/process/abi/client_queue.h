@@ -35,7 +35,7 @@ struct Ring {
   std::array<char, kBytes> bytes;
 };
 
-// A simulated guest's RequestQueue (hypervisor/request_queue.h). It starts as zeros. Tickets rise,
+// A guest's RequestQueue (hypervisor/request_queue.h). It starts as zeros. Tickets rise,
 // and a reply bears its request's.
 struct ClientQueue {
   // Only the agent changes it.

@@ -93,7 +93,7 @@ struct ControlBlock {
   // The guest has gone for good. The process lets go of the arena and only redirects.
   std::atomic<bool> retired = false;
   // The process exits by itself at this instant. It is put off without a ring. The guest brings
-  // it forward if it finds that its agent has died (Guest::agent_died).
+  // it forward if it finds that its agent has died (`note_agents_death`).
   std::atomic<Instant> exit_at = kNever;
 
   // The regions of earlier versions have zeros here, and their guests ignore these.
@@ -127,6 +127,18 @@ struct ControlBlock {
   // on, the first stands in for `moved_to`, and requests that are still queued count as broken.
   std::atomic<uint64_t> may_move_to = 0;
   std::atomic<Instant> may_have_moved_at = Instant{};
+
+  // For the guest, when the agent that started it has ended.
+  void note_agents_death(Instant now) {
+    // This outlasts any lease, so that clients are sent home before they find the port closed.
+    constexpr Duration kOutliveAgentBy = 3s;
+    Instant at = exit_at;
+    // Only a migration slows a resident, and none outlives its agent.
+    if (at == kNever) dirty_limit = kUnlimited;
+    if (at == kNever || retired) return;
+    // What the next agent has written meanwhile stands.
+    exit_at.compare_exchange_strong(at, std::min(at, now + kOutliveAgentBy));
+  }
 };
 
 static_assert(offsetof(ControlBlock, listens_at) == 3488, "running guests keep their layout");

@@ -31,7 +31,7 @@ enum GuestFd : int {
 //
 //   | control block | agent's area | dirty log | read set | page table | queue | annex |
 //
-// The annex, if there is one, holds the LineLog.
+// What is in the annex, if there is one, depends on the kind of guest.
 class GuestRegion {
  public:
   static constexpr size_t kAgentAreaBytes = 64 * 1024;

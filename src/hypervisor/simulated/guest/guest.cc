@@ -30,9 +30,6 @@ constexpr const char* kTooLong =
 // For a pipeline to arrive whole, before its connection is closed between any two requests.
 constexpr Duration kPipelineTime = 5s;
 
-// This outlasts any lease, so that clients are sent home before they find the port closed.
-constexpr Duration kOutliveAgentBy = 3s;
-
 // A client that has taken all its replies is served whatever the others do.
 bool has_room(const Connection& connection, size_t unsent_in_all) {
   const size_t unsent = connection.unsent_bytes();
@@ -115,14 +112,7 @@ Guest::Effects Guest::run(Instant now) {
   return effects_;
 }
 
-void Guest::agent_died(Instant now) {
-  Instant exit_at = control_.exit_at;
-  // Only a migration slows a resident, and none outlives its agent.
-  if (exit_at == kNever) control_.dirty_limit = ControlBlock::kUnlimited;
-  if (exit_at == kNever || control_.retired) return;
-  // What the next agent has written meanwhile stands.
-  control_.exit_at.compare_exchange_strong(exit_at, std::min(exit_at, now + kOutliveAgentBy));
-}
+void Guest::agent_died(Instant now) { control_.note_agents_death(now); }
 
 void Guest::note_arrivals() {
   moment_ = std::max(now_, moment_ + 1ns);

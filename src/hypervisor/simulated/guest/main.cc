@@ -15,6 +15,7 @@
 #include <iostream>
 #include <thread>
 
+#include "hypervisor/process/abi/cgroup.h"
 #include "hypervisor/simulated/guest/process.h"
 #include "hypervisor/simulated/guest/signal_forwarder.h"
 #include "hypervisor/simulated/guest/twin.h"
@@ -92,14 +93,6 @@ Status run_sentinel() {
   return ok();
 }
 
-// A service manager may kill all that is in the agent's cgroup, so the packaged unit names another.
-Status leave_agents_cgroup() {
-  const char* const cgroup = std::getenv("CARAVAN_VM_CGROUP");
-  if (cgroup == nullptr) return ok();
-  std::ofstream processes(std::filesystem::path(cgroup) / "cgroup.procs");
-  return processes << 0 << std::flush ? ok() : os_error("cannot enter the cgroup {}", cgroup);
-}
-
 int run(int argc, char** argv) {
   CLI::App app("One simulated VM. An agent starts it: see `caravan vm create`.", "caravan-guest");
   // These two only tell `ps`, and an agent that has restarted, whose process this is.
@@ -126,9 +119,7 @@ int run(int argc, char** argv) {
     return app.exit(failure) == 0 ? 0 : 2;
   }
 
-  // It still runs if that fails, as on cgroup v1. The unit's KillMode= then spares it at a stop.
-  if (const Status left = leave_agents_cgroup(); !left.ok())
-    std::cerr << "caravan-guest: " << left.message() << '\n';
+  leave_agents_cgroup("caravan-guest");
   const Status status = *replaying      ? replay(options)
                         : *sentinel     ? run_sentinel()
                         : forwarded > 0 ? run_signal_forwarder(forwarded)

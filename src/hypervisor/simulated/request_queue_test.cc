@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "hypervisor/process/instance.h"
+#include "hypervisor/simulated/backend.h"
 #include "hypervisor/simulated/guest/guest.h"
 
 namespace caravan {
@@ -12,7 +13,7 @@ const std::string kMoved = "-MOVED 0 127.0.0.9:7000\r\n";
 std::string value(char letter) { return fmt::format("$1\r\n{}\r\n", letter); }
 
 // Two real guests, of which one is lent to the other. The test plays both agents.
-class LentRequests : public testing::Test, public Environment, public ProcessBackend {
+class LentRequests : public testing::Test, public Environment, public SimulatedBackend {
  protected:
   struct Copy {
     Copy(Hypervisor& host, const std::string& name)

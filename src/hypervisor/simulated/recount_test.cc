@@ -1,4 +1,5 @@
 #include "hypervisor/recount.h"
+#include "hypervisor/simulated/backend.h"
 
 #include <gtest/gtest.h>
 
@@ -10,7 +11,7 @@ namespace caravan {
 namespace {
 
 // Its guests and its frames each take several slices.
-class RecountTest : public testing::Test, public Environment, public ProcessBackend {
+class RecountTest : public testing::Test, public Environment, public SimulatedBackend {
  protected:
   static constexpr uint32_t kPages = 2 * kSliceEntries + 1;
 

@@ -1,0 +1,1 @@
+caravan_library(qemu USES caravan::process caravan::qemu_abi)

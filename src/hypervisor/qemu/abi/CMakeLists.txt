@@ -1,0 +1,1 @@
+caravan_library(qemu_abi USES caravan::abi)

@@ -24,6 +24,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [gate.md](gate.md) | How an agent stops, slows and finds its guests |
 | [commit-point.md](commit-point.md) | Where a migration becomes final, and what the loan costs |
 | [word.md](word.md) | The one rule that says when a host may end a copy |
+| [wrong-answers.md](wrong-answers.md) | The untrue answers of 0.2.0, by the rule that each broke |
 | [machines.md](machines.md) | The protocol as state machines, and its exhaustive exploration |
 | [recall.md](recall.md) | How one guest comes home, how long a lease is, and how a migration outlives its link |
 | [audit.md](audit.md) | How every page is checked without stopping anybody, and how damage is kept from the source's copy |

@@ -9,7 +9,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
-1. **`--store-file` empties a foreign file that begins with zeros and has exactly the new store's size,** since 0.1.0 left no mark. Without extended attributes, any store's size will do. The test is `test_a_foreign_file_of_exactly_a_stores_shape_is_left_whole`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
 1. **A stray member that was restored from a snapshot is followed while all the others are silent.** The test is `test_a_stray_member_that_was_restored_is_not_followed`.
 1. **Members' images from before two changes of their key pass for current,** since a stamp is sealed with two keys ([the entry](bug-old-members-cannot-read-a-seal.md)): `KnownDefect.ImagesFromBeforeTwoChangesOfTheMembersKeyDoNotPassForCurrent`.
@@ -18,9 +17,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
 1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). The test is `Arrival.KnownDefectAlsoIfItIsSetBackByLittle`.
 1. **VMs that 0.1.0 started keep its bugs of order until they move,** since their processes run its program. The test is `test_a_vm_of_the_release_lets_no_write_that_was_given_up_land_last`.
-1. **Once a VM's host has been deleted with `--force`, a plain `vm revive` runs a copy that an earlier revival passed over,** since no record or other copy is left to compare its epoch with. The registry cannot tell this from a plain deletion of the VM,
-   after which we tried asking for `--force`, and [took that out](bug-revival-undoes-a-deletion.md). A mark from `host delete` might mend it. The test is `test_nor_is_that_copy_then_revived_without_force`.
-1. **After a restore, a host can give out an address that a stopped agent on the same IP address has just closed,** since only that agent's state folder knows the ports. This was only read in the code, and has no test.
 1. **After a snapshot of 0.1.0 has been restored, a roll does not know of a hook that 0.1.0 began later,** and can run a second beside it. This was only read in the code, and has no test.
 1. **Events are erased early if the clocks of a member and a host are both weeks ahead,** since the sweep trusts those two ([bug-wall-clock-trusted.md](bug-wall-clock-trusted.md)). It was seen once, and has no test.
 
@@ -36,14 +32,12 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
-1. **After a restore, a silent host's VM is in no listing once its recorded namesake is deleted,** since a finding does not say whether its copy runs: `test_a_silent_hosts_vm_is_still_listed_once_its_namesake_is_deleted`.
 1. **With over 200 hosts for each member, published figures can be older than 10 s,** since a tick stores only ten hosts' figures to spare etcd ([presence.md](presence.md)). This was only read in the code, and has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends
 
 1. **An old copy of the authority's folder can issue a key that is revoked already,** if it revokes and issues in an outage after another copy has revoked that name. A revocation closes a block of generations, so as to trust no clock: `closed-block-shuts-out-a-later-key`. That worked at 469a55b7, where a revocation could miss a key.
-1. **A dump of a paused VM whose reader stalls keeps the VM from being resumed, deleted or moved,** since its memory is read in place with no deadline: `test_nor_does_a_stalled_one_keep_a_paused_vm_from_being_resumed`.
 1. **A migration can be refused if the registry's leader is cut off as it starts.** The destination has 2 s to read the registry, and an election can take as long. Nothing has moved, and a second try works. The drill `parted_member` shows it now and then, as with seed 88350004.
 1. **gRPC aborts an agent or a member as it starts, if the kernel refuses its first epoll or eventfd.** The unit starts another. `FATAL_AT_THE_START` in `test_refusal_sweep.py` lists those calls.
 1. **One injected `ENOBUFS` from `sendmsg` kept a starting member from serving for 60 s.** It was seen once and not traced. It has no test, since the sweep injects `ENOMEM` there.
@@ -98,7 +92,6 @@ Independent checks saw these once, or read them in the code, and had no time for
 - Going back to 0.1.0 leaves template files behind, so a template that is deleted meanwhile returns at the next upgrade.
 - The last replies may exceed a message's limit with more than 256 busy VMs, and one vanished client that awaits confirmation may get every loan recalled.
 - A `--label` beside `--config` replaces all of the file's labels, the site among them. An absurd `--service-time` gives a negative estimate. `READONLY` is unknown to a VM.
-- Failed hosts that are cordoned or down do not count towards `--max-unavailable`.
 - K104 has not been staged with the registry: if the destination's path to it drops only large packets, the drain's reason may be untrue for a minute.
 
 These are leads from reading 0.1.0. Nobody has reproduced them, or checked them against the registry.

@@ -41,6 +41,14 @@ const ailment = ({ vms_lost: lost, vms_waiting_for_memory: waiting }) =>
     .filter(Boolean)
     .join(" · ");
 
+const isSilent = (host) => host.unknown_figures.includes("vms");
+
+// The sum of a figure. A silent host may have any amount, so it is never counted as having none.
+function total(hosts, figure, format) {
+  if (hosts.length > 0 && hosts.every(isSilent)) return "unknown";
+  return (hosts.some(isSilent) ? "at least " : "") + format(sum(hosts, (host) => host[figure]));
+}
+
 function summary(hosts, running) {
   const unready = hosts.filter((host) => host.state !== "ready");
   const others = Object.groupBy(unready, (host) => host.state);
@@ -51,8 +59,8 @@ function summary(hosts, running) {
   const moving = sum(running, (status) => status.vm_count);
   return stats(
     ["Hosts", number(hosts.length), troubles.join(", ") || "all ready"],
-    ["VMs", number(sum(hosts, (host) => host.vms)), `${number(moving)} on the move`],
-    ["Memory in use", frames(sum(hosts, (host) => host.frames_used)), `of ${bytes(cap)}`],
+    ["VMs", total(hosts, "vms", number), `${number(moving)} on the move`],
+    ["Memory in use", total(hosts, "frames_used", frames), `of ${bytes(cap)}`],
     ["Migrations", number(running.length), "under way"],
   );
 }
@@ -100,8 +108,12 @@ function cards(hosts, stateOf) {
   const totals = (all) =>
     [
       count(all.length, "host"),
-      count(sum(all, (host) => host.vms), "VM"),
-      `${frames(sum(all, (host) => host.frames_used))} in use`,
+      ...(all.every(isSilent)
+        ? ["VMs and memory unknown"]
+        : [
+            total(all, "vms", (vms) => count(vms, "VM")),
+            `${total(all, "frames_used", frames)} in use`,
+          ]),
     ].join(" · ");
   return sitesOf(hosts).map(([site, all]) =>
     h(
@@ -113,6 +125,7 @@ function cards(hosts, stateOf) {
 }
 
 function usage(host) {
+  if (isSilent(host)) return "VMs and memory unknown";
   const vms = count(host.vms, "VM") + (host.vms_arriving ? ` + ${host.vms_arriving}` : "");
   return `${vms} · ${frames(host.frames_used)} of ${bytes(host.memory_cap_bytes)}`;
 }
@@ -122,7 +135,7 @@ const hostCard = (host, state) =>
     "a.host",
     { href: hostHref(host.name) },
     h("div.card-top", h("b", host.name), pill(state)),
-    bar(memoryUses(host), host.memory_cap_bytes),
+    bar(isSilent(host) ? [] : memoryUses(host), host.memory_cap_bytes),
     h("p.quiet", state === "unreachable" ? "Its agent is silent, or lacks etcd." : usage(host)),
     ailment(host) !== "" && h("p.notice.bad", ailment(host)),
     h("p.quiet", labelsOf(host).join(" ")),
@@ -131,7 +144,7 @@ const hostCard = (host, state) =>
 // Each is filled as far as its host's memory is.
 function tiles(hosts, stateOf) {
   const tile = (host) => {
-    const free = Object.fromEntries(memoryUses(host)).free;
+    const free = isSilent(host) ? 0 : Object.fromEntries(memoryUses(host)).free;
     const title = `${host.name}: ${ailment(host) || stateOf(host)} · ${usage(host)}`;
     const style = `--free:${percent(free, host.memory_cap_bytes)}`;
     const tone = ailment(host) ? "bad" : stateOf(host);

@@ -13,8 +13,8 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/draft.h"
 #include "base/folder_sync.h"
-#include "base/random.h"
 
 namespace caravan {
 namespace {
@@ -100,17 +100,9 @@ Result<fs::path> make_unique_folder(const fs::path& parent, std::string_view pre
 }
 
 Status replace_file(const std::filesystem::path& path, std::string_view text, int mode) {
-  const std::string draft = fmt::format("{}.{:x}", path.string(), fresh_seed());
-  ASSIGN_OR_RETURN(const Fd file, open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
-  for (ssize_t written = 1; !text.empty() && written > 0;) {  // A short write gives no reason.
-    written = ::write(file.get(), text.data(), text.size());
-    text.remove_prefix(std::max<ssize_t>(written, 0));
-  }
-  if (text.empty() && ::fsync(file.get()) == 0 && ::rename(draft.c_str(), path.c_str()) == 0)
-    return sync_folder_of(path);
-  Status failure = os_error("cannot write {}", path.string());
-  ::unlink(draft.c_str());
-  return failure;
+  ASSIGN_OR_RETURN(Draft draft, Draft::of(path, mode));
+  RETURN_IF_ERROR(draft.append(text));
+  return draft.publish();
 }
 
 Result<Fd> lock_folder(const std::filesystem::path& path) {

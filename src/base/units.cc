@@ -81,6 +81,8 @@ Result<uint64_t> parse_bits_per_s(std::string_view text) {
 
 Result<Duration> parse_duration(std::string_view text) {
   constexpr std::string_view kNumerals = "0123456789.";
+  if (text.ends_with('M') && text.find_first_not_of("0123456789. ") == text.size() - 1)
+    return invalid("'{}' may be minutes or months: try one like 3min or 90d", text);
   uint64_t sum = 0;
   std::string_view rest = text;
   do {

@@ -20,6 +20,11 @@ TEST(Units, TakesASizeHoweverItIsSpelt) {
     EXPECT_FALSE(parse_bytes(text).ok()) << text;
 }
 
+TEST(Units, DoesNotTakeMonthsForMinutes) {
+  EXPECT_FALSE(parse_duration("3M").ok());
+  EXPECT_EQ(*parse_duration("1H30M"), 90min);
+}
+
 TEST(Units, AddsTheTermsOfADuration) {
   EXPECT_EQ(*parse_duration("1h30m"), 90min);
   EXPECT_EQ(*parse_duration("1d2m0.5s"), 24h + 2min + 500ms);

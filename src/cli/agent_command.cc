@@ -1,11 +1,14 @@
 // caravan agent.
 
+#include <absl/strings/match.h>
+
 #include "agent/daemon/agent.h"
 #include "base/own_address.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/flags.h"
+#include "cli/vocabulary.h"
 
 namespace caravan {
 namespace {
@@ -17,7 +20,20 @@ Result<Endpoint> parse_migration_address(const std::string& text) {
   return invalid("it needs an address that other hosts can reach, not {}", address->ip());
 }
 
+// Hosts without a site are all neighbours, so a slip in that key would send VMs anywhere.
+void mend_site(std::map<std::string, std::string>& labels) {
+  if (labels.contains("site")) return;
+  for (const auto& [key, value] : std::map(labels)) {
+    if (absl::EqualsIgnoreCase(key, "site")) {
+      labels.emplace("site", value);
+    } else if (const std::string hint = suggestion_for(key, {"site"}); !hint.empty()) {
+      warn(fmt::format("the label '{}' gives this host no site; {}", key, hint));
+    }
+  }
+}
+
 Result<Report> serve(AgentOptions options, const Program& program) {
+  mend_site(options.labels);
   ASSIGN_OR_RETURN(const Settings settings, program.settings());
   options.etcd_urls = settings.etcd_urls;
   if (!settings.insecure) {

@@ -386,14 +386,17 @@ void add_certs_commands(Program& program) {
           ASSIGN_OR_RETURN(const CertsFlags sorted, sort_out(given, command));
           return action(sorted, program);
         });
-    command.add_option("dir", flags.directory, fmt::format("{} (default: --certs)", kFolder));
+    command.add_option("dir", flags.directory, fmt::format("{} (default: --certs)", kFolder))
+        ->type_name("DIR");
     command.add_option("names", flags.more_words)->group("");
     return flags;
   };
 
   CLI::App& first = add_command(group, "init", "Make an authority and an operator's identity",
                                 "caravan certs init ./certs");
-  first.add_option("dir", program.on<std::string>(first, init), "The folder for them")->required();
+  first.add_option("dir", program.on<std::string>(first, init), "The folder for them")
+      ->type_name("DIR")
+      ->required();
 
   CLI::App& issuing = add_command(group, "issue", "Make a new key and its certificate",
                                   "caravan certs issue ./certs --host h1 h2\n"

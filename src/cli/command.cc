@@ -207,6 +207,7 @@ void Program::choose_with(CLI::App& command, Action action) {
 
 Result<std::optional<Report>> Program::parse(int argc, const char* const* argv) {
   RETURN_IF_ERROR(check_words(root_, std::span(argv, argc).subspan(1)));
+  check_paths(root_);
   try {
     root_.parse(argc, argv);
   } catch (const CLI::CallForVersion& version) {

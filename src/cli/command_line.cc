@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/list.h"
+#include "base/meant_path.h"
 #include "cli/vocabulary.h"
 #include "registry/records/validation.h"
 
@@ -113,6 +114,14 @@ Status check_words(CLI::App& root, std::span<const char* const> words) {
   return ok();
 }
 
+void check_paths(CLI::App& command) {
+  for (CLI::Option* const option : command.get_options()) {
+    if (option->get_type_name() == "FILE" || option->get_type_name() == "DIR")
+      option->check([](const std::string& path) { return message_of(check_path(path)); });
+  }
+  for (CLI::App* const each : command.get_subcommands({})) check_paths(*each);
+}
+
 Status check_setting(const std::string& key, const std::string& value) {
   return is_blank(value) ? empty(key) : ok();
 }
@@ -122,7 +131,9 @@ Status check_variables(const CLI::App& root) {
     if (!option->get_envname().empty() && std::ranges::all_of(option->results(), is_blank))
       RETURN_IF_ERROR(check_variable(option->get_envname()));
   }
-  return check_variable("CARAVAN_HOME");
+  RETURN_IF_ERROR(check_variable("CARAVAN_HOME"));
+  const char* const home = std::getenv("CARAVAN_HOME");
+  return home != nullptr ? check_path(home) : ok();
 }
 
 }  // namespace caravan

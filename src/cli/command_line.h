@@ -15,7 +15,10 @@ namespace caravan {
 // or off. `words` lack the program's name.
 Status check_words(CLI::App& root, std::span<const char* const> words);
 
-// The same rule for a value from a file of settings.
+// Before parsing. Has every option of the type FILE or DIR go through `check_path`.
+void check_paths(CLI::App& command);
+
+// The rule of `check_words`, for a value from a file of settings.
 Status check_setting(const std::string& key, const std::string& value);
 
 // After parsing. It refuses a variable that is set but empty, unless a flag has taken its place.

@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <thread>
 
 #include "agent/daemon/log.h"
+#include "base/meant_path.h"
 #include "base/signals.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
@@ -162,6 +164,7 @@ Result<member::Saved> save_from_cluster(const Program& program, const std::files
 }
 
 Report report_of(const member::Saved& saved, const std::filesystem::path& file) {
+  if (file == member::kStandardOutput) return {};
   if (!saved.earlier.empty()) {
     warn(
         fmt::format("the earlier snapshot may have writes that this one lacks, so it is kept as {}",
@@ -186,6 +189,11 @@ Result<Report> save_from_folder(const MemberFlags& flags) {
 }
 
 Result<Report> snapshot(const Program& program, const MemberFlags& flags) {
+  if (flags.file != member::kStandardOutput) {
+    RETURN_IF_ERROR(check_path(flags.file));
+  } else if (::isatty(STDOUT_FILENO) != 0 || program.wants_json()) {
+    return invalid("a snapshot is raw bytes: send it to a file or a pipe, without `-o json`");
+  }
   if (!flags.options.data_dir.empty()) return save_from_folder(flags);
   ASSIGN_OR_RETURN(const member::Saved saved, save_from_cluster(program, flags.file));
   return report_of(saved, flags.file);
@@ -257,7 +265,9 @@ void add_member_commands(Program& program, CLI::App& group) {
                                  "caravan etcd snapshot fleet.snapshot");
   MemberFlags& saved = program.on<MemberFlags>(
       saving, [&](const MemberFlags& flags) { return snapshot(program, flags); });
-  saving.add_option("file", saved.file, "The file to write")->type_name("FILE")->required();
+  saving.add_option("file", saved.file, "The file to write, or - for standard output")
+      ->type_name("FILE|-")
+      ->required();
   saving.add_option("--data-dir", saved.options.data_dir, "Take it from a stopped member's folder")
       ->type_name("DIR");
 

@@ -75,7 +75,7 @@ void RollFlags::add_to(CLI::App& command) {
   add("--max-per-site", "N", count_from(1), &Options::set_max_per_site,
       "Drains at once in one site");
   add("--max-unavailable", "N", count_from(1), &Options::set_max_unavailable,
-      "Hosts out of service at once (default: as --max-parallel)");
+      "Hosts out of service at once, failed ones too (default: as --max-parallel)");
   add("--max-failures", "N", count_from(0), &Options::set_max_failures,
       "Halt when more hosts than this have failed (default: 1 in 20)");
   add("--retries", "N", count_from(0), &Options::set_retries,

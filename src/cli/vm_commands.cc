@@ -157,7 +157,7 @@ Result<Report> list(const Client& client, const VmFilter& filter) {
   if (!absl::IsFailedPrecondition(whole)) RETURN_IF_ERROR(whole);
   if (!whole.ok()) warn(message_of(whole));
   ASSIGN_OR_RETURN(std::vector<api::Vm> vms, list_vms(client, filter));
-  ASSIGN_OR_RETURN(vms, with_namesakes(client, std::move(vms), filter));
+  ASSIGN_OR_RETURN(vms, with_unrecorded(client, std::move(vms), filter));
   if (std::ranges::any_of(vms, &api::Vm::published))
     tell("As the hosts last published them, so steps may be minutes old; --live asks each host.\n");
   return report_list(vms);
@@ -166,7 +166,12 @@ Result<Report> list(const Client& client, const VmFilter& filter) {
 Result<Report> show(const Client& client, const std::string& name) {
   ASSIGN_OR_RETURN(const std::vector<Namesake> namesakes, find_namesakes(client, {name}));
   for (const Namesake& each : namesakes) warn(each.describe());
-  return report_one(show_vms(client, {name}));
+  const Result<std::vector<api::Vm>> shown = show_vms(client, {name});
+  if (!absl::IsFailedPrecondition(shown.status())) return report_one(shown);
+  ASSIGN_OR_RETURN(std::vector<api::Vm> copies, find_unrecorded(client, {name}));
+  if (copies.empty()) return shown.status();
+  for (size_t i = 1; i < copies.size(); ++i) warn(copies[i].note());
+  return report_one(copies);
 }
 
 Result<Report> pause(const Client& client, const Names& names) {

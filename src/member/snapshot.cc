@@ -1,6 +1,5 @@
 #include "member/snapshot.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <openssl/evp.h>
@@ -10,6 +9,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/draft.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "member/database.h"
@@ -82,21 +82,34 @@ Result<Saved> copy_checked(const std::string& what, const Source& source, const 
 
 Result<Saved> save(const fs::path& file, const std::string& what, const Source& source,
                    const std::function<Status(const fs::path&)>& check) {
-  const fs::path part = fmt::format("{}.{:x}.part", file.string(), fresh_seed());
-  const Result<Fd> out = open_file(part, O_WRONLY | O_CREAT | O_EXCL);
-  if (!out.ok()) return as_invalid(out.status());
-  const absl::Cleanup remove = [&] { ::unlink(part.c_str()); };
-  const auto write = [&](std::string_view bytes) -> Status {
-    while (!bytes.empty()) {
-      const ssize_t count = ::write(out->get(), bytes.data(), bytes.size());
-      if (count < 0) return os_error("cannot write {}", file.string());
-      bytes.remove_prefix(count);
-    }
-    return ok();
-  };
+  Result<Draft> draft = Draft::of(file, 0600);
+  if (!draft.ok()) return as_invalid(draft.status());
+  const auto write = [&](std::string_view bytes) { return draft->append(bytes); };
   ASSIGN_OR_RETURN(const Saved saved, copy_checked(what, source, write));
-  RETURN_IF_ERROR(check(part));
-  RETURN_IF_ERROR(move_file(part, file));
+  RETURN_IF_ERROR(check(draft->path()));
+  RETURN_IF_ERROR(draft->publish());
+  return saved;
+}
+
+constexpr const char* kFromMember = "what the member has";
+
+Result<History> check_usable(const fs::path& snapshot, const Trial& is_usable) {
+  const std::optional<History> history = read_pages(snapshot);
+  ASSIGN_OR_RETURN(const bool usable, history&& is_usable ? is_usable(snapshot) : true);
+  if (history && usable) return *history;
+  return error(Code::kDataLoss, "the member's database is damaged, so no snapshot was made");
+}
+
+// A pipe can take nothing back, so it gets no byte before the whole has been checked.
+Result<Saved> pipe_snapshot(const Source& source, const Trial& is_usable) {
+  ASSIGN_OR_RETURN(const Fd held, create_memory_file("caravan-snapshot", 0));
+  const auto writer_to = [](int file, const char* name) {
+    return [=](std::string_view bytes) { return write_all(file, bytes, name); };
+  };
+  ASSIGN_OR_RETURN(const Saved saved,
+                   copy_checked(kFromMember, source, writer_to(held.get(), "to memory")));
+  RETURN_IF_ERROR(check_usable(path_of(held), is_usable).status());
+  RETURN_IF_ERROR(contents_of(path_of(held))(writer_to(STDOUT_FILENO, "to standard output")));
   return saved;
 }
 
@@ -109,6 +122,7 @@ Result<std::string> check_snapshot(const fs::path& file) {
 }
 
 Result<Saved> save_snapshot(const fs::path& file, const Source& source, const Trial& is_usable) {
+  if (file == kStandardOutput) return pipe_snapshot(source, is_usable);
   std::error_code failure;
   const fs::path target = fs::weakly_canonical("." / file, failure);
   if (failure) return invalid("cannot write {}: {}", file.string(), failure.message());
@@ -121,16 +135,13 @@ Result<Saved> save_snapshot(const fs::path& file, const Source& source, const Tr
   }
   fs::path kept;
   const auto check = [&](const fs::path& part) -> Status {
-    const std::optional<History> history = read_pages(part);
-    ASSIGN_OR_RETURN(const bool usable, history&& is_usable ? is_usable(part) : true);
-    if (!history || !usable)
-      return error(Code::kDataLoss, "the member's database is damaged, so no snapshot was made");
+    ASSIGN_OR_RETURN(const History history, check_usable(part, is_usable));
     const std::optional<History> earlier = read_pages(target);
-    if (!earlier || history->includes(*earlier)) return ok();
+    if (!earlier || history.includes(*earlier)) return ok();
     kept = fmt::format("{}.{:x}", target.string(), fresh_seed());
     return move_file(target, kept);
   };
-  ASSIGN_OR_RETURN(Saved saved, save(target, "what the member has", source, check));
+  ASSIGN_OR_RETURN(Saved saved, save(target, kFromMember, source, check));
   saved.earlier = kept;
   return saved;
 }

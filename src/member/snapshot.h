@@ -24,6 +24,8 @@ struct Saved {
 // Gives its SHA-256, or INVALID_ARGUMENT unless it is a whole snapshot.
 Result<std::string> check_snapshot(const std::filesystem::path& file);
 
+inline constexpr const char* kStandardOutput = "-";  // As a `file` to save in.
+
 // It replaces nothing but an earlier snapshot, and only its owner can read it. DATA_LOSS, with
 // `file` as it was, if the new one is damaged or `is_usable` says no.
 using Trial = std::function<Result<bool>(const std::filesystem::path& snapshot)>;

@@ -6,7 +6,7 @@ import time
 import pytest
 import redis
 from harness import GuestClient, apply_herd, free_address, listening_addresses, wait_until
-from harness.intruder import record_at
+from harness.intruder import etcdctl, record_at
 
 
 class Owners(dict):
@@ -81,6 +81,29 @@ def test_addresses_are_kept_across_a_restore_and_a_restart(cluster):
     beside = ("vm", "create", "beside", "--host", "b", "--template", "t")
     cluster.cli("template", "copy", "t", "--to", "b")
     assert "another VM's" in cluster.cli.error(*beside, expect=None)
+
+
+def test_a_host_takes_no_port_that_a_stopped_agent_may_have_closed_in_what_was_lost(cluster):
+    ip, flags = free_address().partition(":")[0], ("--guest-ports", "20000-20031")
+    a = cluster.add_host("a", address=f"{ip}:7400", flags=flags)
+    cluster.add_host("b", address=f"{ip}:7401", flags=flags)
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "256KiB")
+    cluster.cli("template", "copy", "t", "--to", "b")
+    ports = ("operator", "get", f"/caravan/ports/{ip}", "--print-value-only")
+    wait_until(lambda: b"\n\x01a" in etcdctl(cluster, *ports).stdout, "a to be on record")
+    snapshot = cluster.snapshot()
+    for block in range(2):  # Each agent uses one of the two.
+        if block:
+            a.start()
+        cluster.cli("vm", "create", "first", "--host", "a", "--template", "t")
+        cluster.cli("vm", "delete", "first")
+        a.kill_agent()
+    cluster.restore(snapshot)
+    cluster.await_recovery(but=["a"])
+    cluster.cli("etcd", "recovery", "--give-up", "a")
+    second = ("vm", "create", "second", "--host", "b", "--template", "t")
+    assert "another VM's" in cluster.cli.error(*second, expect=None)
+    cluster.hosts["b"].wait_for_log("until host a has said")
 
 
 @pytest.mark.parametrize("folder", ["old", "empty"])

@@ -138,7 +138,7 @@ def test_a_roll_is_paused_resumed_and_cancelled(cluster, fleet):
 def test_a_roll_halts_when_too_many_hooks_fail(cluster, fleet):
     fleet.add_site("oslo", full=0, spares=4)
     fleet.add_site("lima", full=0, spares=1)
-    flags = ("--selector", "site=oslo", "--max-failures", 1)
+    flags = ("--selector", "site=oslo", "--max-failures", 1, "--max-unavailable", 2)
     roll = cluster.cli(
         "fleet", "roll", "--no-restart", "--exec", "echo noise; exit 3", *flags, expect=FAILED
     )

@@ -135,7 +135,10 @@ def test_not_even_force_deletes_a_destination_whose_source_has_the_only_copies(c
     assert "has yet to settle" in refusal(cluster, "b", "--force")
     for name in herd:
         cluster.cli("vm", "revive", name, "--host", "a", "--force")
-    wait_until(lambda: "deleted" in cluster.cli("host", "delete", "b", expect=None), "the record")
+    wait_until(lambda: "settle" not in refusal(cluster, "b"), "the record")
+    assert herd[0] in refusal(cluster, "b")  # It has never said that it lacks them.
+    losses = cluster.cli("host", "delete", "b", "--force")
+    assert (losses["lost_vms"], losses["discarded_copies"]) == ([], herd)
     assert cluster.placement() == {("a", "running")} and list(cluster.vms()) == herd
 
 

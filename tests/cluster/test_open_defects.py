@@ -4,14 +4,13 @@ import signal
 
 import test_rivals
 import test_second_copies
-from harness import FAILED, MIB, PAGE, apply_herd, free_address, wait_until
+from harness import FAILED, apply_herd, wait_until
 from harness.gate import host_call
 from harness.watched_members import WatchedMembers
 from test_amnesia import create
 from test_fates import reboot
 from test_known_defects import known_defect, promise
 from test_old_disks import flip_a_bit
-from test_restored_names import run_two_of_one_name
 from test_second_copies import drain_until, wait_for_quarantine
 from test_strays import reinstall_alone
 
@@ -34,17 +33,6 @@ def test_a_host_with_a_new_name_folder_and_address_is_not_empty(cluster):
     cluster.add_host("oslo")
     drain = cluster.cli("drain", "oslo", "--to", "b", expect=None)
     promise(not drain["source_empty"], "its machine runs a VM")
-
-
-@known_defect("0.1.0 left no mark on its stores")
-def test_a_foreign_file_of_exactly_a_stores_shape_is_left_whole(cluster, tmp_path):
-    file, content = tmp_path / "disk", bytes(PAGE) + b"x" * (8 * MIB)
-    file.write_bytes(content)
-    cluster.cli("certs", "issue", cluster.certs, "--host", "a")
-    flags = ("--name", "a", "--memory", "8MiB", "--listen", free_address(), "--store-file", file)
-    with cluster.cli.daemon(tmp_path / "a", "agent", *flags, "--state-dir", "state") as agent:
-        wait_until(lambda: not agent.running() or "listening on" in agent.log(), "its verdict")
-    promise(file.read_bytes() == content, "it has been emptied")
 
 
 @known_defect("etcd's database has no checksums, and it has nobody to ask")
@@ -111,11 +99,3 @@ def test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end(cluster
     a.wait_for_log("has not said whether it runs")
     listed = comes_true(lambda: id in str(cluster.cli("migration", "list")), within_s=5)
     promise(listed, "no listing has it")
-
-
-@known_defect("a host's finding does not say whether its copy runs")
-def test_a_silent_hosts_vm_is_still_listed_once_its_namesake_is_deleted(cluster):
-    run_two_of_one_name(cluster)
-    cluster.hosts["b"].kill_agent(signal.SIGTERM)
-    cluster.cli("vm", "delete", "v", "--host", "a")
-    promise("v" in cluster.vms(), "no listing has it")

@@ -274,3 +274,19 @@ def test_the_server_is_read_only_and_knows_its_names(cluster, web):
     with socket.create_connection(web.address.split(":")) as stranger:
         stranger.sendall(b"GET /\xff")
         assert fetch(web.address, "/") == whole
+
+
+def test_a_silent_host_is_not_shown_as_empty(cluster, web, browser):
+    a = cluster.add_host("a", flags=("--label", "site=oslo"))
+    cluster.add_host("b", flags=("--label", "site=lima"))
+    apply_herd(cluster, count=3)
+    a.kill_agent()
+    for host in (cluster.cli("host", "list")[0], cluster.cli("host", "show", "a")):
+        assert host["vms"] is None and host["frames_used"] is None
+        assert {"vms", "templates", "vms_set_aside"} <= set(host["unknown_figures"])
+    browser.open(web.address)
+    assert browser.wait_for(".site h3", "unknown") == [
+        "lima1 host · 0 VMs · " + browser.texts(".site h3")[0].split(" · ")[-1],
+        "oslo1 host · VMs and memory unknown",
+    ]
+    browser.wait_for(".stats", "at least 0")

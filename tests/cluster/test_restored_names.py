@@ -117,3 +117,39 @@ def test_deleting_the_host_of_the_unrecorded_one_gives_that_vm_up(cluster, rest)
     assert [vm["host"] for vm in cluster.cli("vm", "list")] == rest
     b.start()
     wait_until(lambda: b.copies() == 0, "its VM to end")
+
+
+def test_a_silent_hosts_vm_is_still_listed_once_its_namesake_is_deleted(cluster):
+    run_two_of_one_name(cluster)
+    cluster.hosts["b"].kill_agent(signal.SIGTERM)
+    cluster.cli("vm", "delete", "v", "--host", "a")
+    assert cluster.placement() == {("b", "unknown")}
+
+
+def test_a_vm_with_copies_in_quarantine_and_no_record_exists(cluster):
+    a, _ = cluster.add_hosts("a", "c")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    snapshot = cluster.snapshot()
+    create(cluster, "v", "a")
+    drain_until_leave(cluster)
+    a.kill_agent()
+    b.kill_agent()
+    cluster.restore(snapshot)
+    a.start()
+    b.start()
+    cluster.await_recovery()
+
+    (listed,) = cluster.cli("vm", "list")
+    assert (listed["name"], listed["host"], listed["state"]) == ("v", "a", "unknown")
+    assert "b has one too" in listed["note"]
+    assert [vm["host"] for vm in cluster.cli("vm", "list", "--host", "b")] == ["b"]
+    assert cluster.cli("vm", "show", "v")["state"] == "unknown"
+    for order in ("pause", "delete", "dump"):
+        assert "has a copy" in cluster.cli.error("vm", order, "v", expect=FAILED)
+    another = ("vm", "create", "v", "--host", "c", "--template", "small")
+    assert "already exists" in cluster.cli.error(*another, expect=None)
+
+    cluster.cli("vm", "revive", "v", "--host", "a")
+    cluster.cli("vm", "delete", "v")
+    assert not cluster.vms()
+    cluster.cli(*another)

@@ -8,7 +8,6 @@ from harness.gate import Gate
 from harness.helm import Helm
 from harness.intruder import data_address, etcdctl, put
 from test_amnesia import back_up, create, restore, start_agents
-from test_known_defects import known_defect, promise
 
 DRAIN = ("drain", "a", "--to", "b")
 
@@ -91,11 +90,40 @@ def test_a_copy_that_was_passed_over_does_not_hide_the_loss_of_its_vm(cluster, h
     assert delete_the_host_that_revived(cluster, hosts, vm)["lost_vms"] == [vm]
 
 
-@known_defect("with no record and no other copy, nothing compares its epoch")
 def test_nor_is_that_copy_then_revived_without_force(cluster, hosts, vm):
     delete_the_host_that_revived(cluster, hosts, vm)
-    revival = cluster.cli.run("vm", "revive", vm, "--host", "b", expect=None)
-    promise(revival.returncode != 0, "a copy that may lack writes was revived with no warning")
+    revival = ("vm", "revive", vm, "--host", "b")
+    assert "--force" in cluster.cli.error(*revival, expect=FAILED)
+    assert cluster.cli(*revival, "--force")["state"] == "running"
+
+
+def test_a_forced_deletion_outlives_the_restore_of_a_later_snapshot(cluster, hosts, vm):
+    a, b = hosts
+    drain_until(cluster, "confirmed")
+    a.kill_agent()
+    b.kill()
+    wait_until(lambda: cluster.vms()[vm]["state"] == "unknown", "both hosts to be missed")
+    cluster.cli("vm", "delete", vm, "--force")
+    cluster.restore(cluster.snapshot())
+    a.start()
+    wait_for_quarantine(a, vm)
+    revival = ("vm", "revive", vm, "--host", "a", "--force")
+    assert "has been deleted" in cluster.cli.error(*revival, expect=FAILED)
+    assert not cluster.vms()
+
+
+def test_a_host_that_a_revival_has_passed_over_is_not_deleted_before_it_reports(cluster, hosts, vm):
+    a, b = hosts
+    id = drain_until(cluster, "confirmed")
+    give_up_on_b(cluster, id)
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    for key in (f"findings/{vm}/b", f"migrations/{id}/final"):
+        wait_until(lambda: test_forged_endings.value_of(cluster, key), key)
+    a.kill_agent()  # Its copy runs on, and no open migration tells of it.
+    cluster.cli("vm", "revive", vm, "--host", "b", "--force")
+    assert f"the VMs {vm}" in cluster.cli.error("host", "delete", "a", expect=FAILED)
 
 
 def test_a_forced_deletion_fails_if_it_cannot_be_made_final(cluster, hosts, vm):
@@ -243,8 +271,11 @@ def test_nobody_is_told_to_discard_a_copy_for_a_namesake(cluster, hosts, vm):
     a.kill_agent()
     b.kill()
     restore(cluster)
-    start_agents(cluster)
+    b.start()
+    cluster.cli.run("etcd", "recovery", "--give-up", "a", expect=None)  # If b remembers it.
     create(cluster, vm, "b")
+    a.start()
+    wait_for_quarantine(a, vm)
     refusal = cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
     assert "another VM" in refusal and "discard" not in refusal
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <map>
+#include <set>
 
 namespace caravan {
 namespace {
@@ -68,6 +69,22 @@ Json field_of(const Message& message, const Field& field) {
   return sorted;
 }
 
+// Only its agent knows a host's figures, and it always gives its pid with them. The list is of the
+// fields that are known without it, so that a new one is never taken for 0.
+void note_unknown_figures(Json& host) {
+  static const std::set<std::string> kKnown = {
+      "name",        "state",       "address",       "labels",  "memory_cap_bytes",
+      "incarnation", "cordoned_by", "cordon_reason", "version", "pid"};
+  Json unknown = Json::array();
+  for (const auto& [name, value] : host.items()) {
+    const bool given = value != 0 && value != "" && !value.empty();
+    if (host.at("pid") != 0 || given || kKnown.contains(name)) continue;
+    unknown.push_back(name);
+    if (value.is_number()) value = nullptr;
+  }
+  host["unknown_figures"] = unknown;
+}
+
 }  // namespace
 
 Json as_json(const Message& message) {
@@ -77,6 +94,7 @@ Json as_json(const Message& message) {
     object[type.field(i)->name()] = field_of(message, *type.field(i));
   }
   for (const std::string name : object.value("unknown_figures", Json::array())) object.erase(name);
+  if (type.full_name() == "caravan.api.Host") note_unknown_figures(object);
   return object;
 }
 

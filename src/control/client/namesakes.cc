@@ -6,6 +6,7 @@
 #include "registry/calls/inventory.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
+#include "registry/records/marks.h"
 
 namespace caravan {
 
@@ -17,6 +18,24 @@ bool may_exist(const Client& client, const records::Vm& vm) {
   const Result<AgentClient> agent = client.agent(vm.host());
   const Result<AgentClient::Vms> found = agent.ok() ? agent->list_vms({vm.name()}) : agent.status();
   return !found.ok() || !found->empty();
+}
+
+// As far as a VM without a record can, which has no labels.
+Result<bool> passes(const Client& client, const api::Vm& vm, const VmFilter& filter) {
+  if (!filter.labels.empty() || (!filter.host.empty() && filter.host != vm.host())) return false;
+  if (filter.selector.empty()) return true;
+  ASSIGN_OR_RETURN(const HostEntry host, client.registry().host(vm.host()));
+  return matches(as_published(host), filter.selector);
+}
+
+// The names under which some host has a finding, of `names` if there are any.
+Result<std::vector<records::Vm>> names_in_findings(const Client& client, const Names& names) {
+  ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::under(keys::findings())}));
+  std::vector<records::Vm> named;
+  for (const std::string& name : names_under(found, keys::findings())) {
+    if (names.empty() || std::ranges::count(names, name) > 0) named.emplace_back().set_name(name);
+  }
+  return named;
 }
 
 }  // namespace
@@ -34,11 +53,10 @@ std::string Namesake::describe() const {
 
 // A finding does not say whether its copy runs, so its host is asked.
 Result<std::vector<Namesake>> find_namesakes(const Client& client, const Names& names) {
-  ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::under(keys::findings())}));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> named, names_in_findings(client, names));
   std::vector<records::Vm> disputed;
-  for (const std::string& name : names_under(found, keys::findings())) {
-    if (!names.empty() && std::ranges::count(names, name) == 0) continue;
-    ASSIGN_OR_RETURN(const std::optional<records::Vm> record, client.registry().record_of(name));
+  for (const records::Vm& vm : named) {
+    ASSIGN_OR_RETURN(const auto record, client.registry().record_of(vm.name()));
     if (record) disputed.push_back(*record);
   }
   ASSIGN_OR_RETURN(Findings findings, read_findings(client.store(), disputed));
@@ -68,22 +86,53 @@ Result<std::vector<Namesake>> find_namesakes(const Client& client, const Names& 
   return namesakes;
 }
 
+Result<std::vector<api::Vm>> find_unrecorded(const Client& client, const Names& names) {
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> named, names_in_findings(client, names));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> copies, unrecorded_copies(client.store(), named));
+  NamesByHost asked;
+  for (const records::Vm& copy : copies) asked[copy.host()].push_back(copy.name());
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, asked, &AgentClient::list_vms));
+  std::vector<api::Vm> vms;
+  for (const records::Vm& copy : copies) {
+    if (const Result<AgentClient::Vms>& answer = answers.at(copy.host()); answer.ok()) {
+      const auto found = std::ranges::find(*answer, copy.name(), &api::Vm::name);
+      // One that runs has a record at its host's next report, and no order reaches it sooner.
+      if (found == answer->end() || found->state() != api::Vm::UNKNOWN) continue;
+    }
+    api::Vm& vm = vms.emplace_back();
+    vm.set_name(copy.name());
+    vm.set_host(copy.host());
+    vm.set_pages(copy.pages());
+    vm.set_template_(copy.template_name());
+    vm.set_state(api::Vm::UNKNOWN);
+    vm.set_note(describe_unrecorded(copy));
+  }
+  return vms;
+}
+
 // The one on record comes last, so a script that keeps one VM for each name keeps the one that
 // commands reach.
-Result<std::vector<api::Vm>> with_namesakes(const Client& client, std::vector<api::Vm> listing,
-                                            const VmFilter& filter) {
+Result<std::vector<api::Vm>> with_unrecorded(const Client& client, std::vector<api::Vm> listing,
+                                             const VmFilter& filter) {
   ASSIGN_OR_RETURN(const std::vector<Namesake> namesakes, find_namesakes(client));
   for (const Namesake& each : namesakes) {
     const auto named = std::ranges::equal_range(listing, each.vm.name(), {}, &api::Vm::name);
     for (api::Vm& vm : named) {
       if (vm.note().empty()) vm.set_note(each.describe());
     }
-    if (!filter.labels.empty() || (!filter.host.empty() && filter.host != each.vm.host())) continue;
-    if (!filter.selector.empty()) {
-      ASSIGN_OR_RETURN(const api::Host host, show_host(client, each.vm.host()));
-      if (!matches(host, filter.selector)) continue;
+    ASSIGN_OR_RETURN(const bool wanted, passes(client, each.vm, filter));
+    if (wanted) listing.insert(named.begin(), each.vm)->set_note(each.describe());
+  }
+  ASSIGN_OR_RETURN(const std::vector<api::Vm> unrecorded, find_unrecorded(client));
+  for (const api::Vm& vm : unrecorded) {
+    ASSIGN_OR_RETURN(const bool wanted, passes(client, vm, filter));
+    if (!wanted) continue;
+    const auto named = std::ranges::equal_range(listing, vm.name(), {}, &api::Vm::name);
+    if (named.empty()) {
+      listing.insert(named.begin(), vm);
+    } else if (named.front().state() == api::Vm::UNKNOWN) {
+      named.front().mutable_note()->append(fmt::format("; {} has one too", vm.host()));
     }
-    listing.insert(named.begin(), each.vm)->set_note(each.describe());
   }
   if (filter.limit > 0 && listing.size() > filter.limit) listing.resize(filter.limit);
   return listing;

@@ -27,9 +27,13 @@ bool is_namesake(const records::Vm& copy, const records::Vm& record);
 Result<std::vector<Namesake>> find_namesakes(const Client& client,
                                              const std::vector<std::string>& names = {});
 
-// Adds those that pass the `filter` to a listing, and gives both of each pair a note.
-Result<std::vector<api::Vm>> with_namesakes(const Client& client, std::vector<api::Vm> listing,
-                                            const VmFilter& filter);
+// The VMs of which there are copies and no record at all, as UNKNOWN, once for each copy.
+Result<std::vector<api::Vm>> find_unrecorded(const Client& client,
+                                             const std::vector<std::string>& names = {});
+
+// Adds those of both kinds that pass the `filter` to a listing, with a note on each.
+Result<std::vector<api::Vm>> with_unrecorded(const Client& client, std::vector<api::Vm> listing,
+                                             const VmFilter& filter);
 
 // `delete_vms` for an operator. It refuses a name that two VMs have, unless `host` says which is
 // meant. If that is given, every VM must be there.

@@ -129,7 +129,9 @@ Result<std::set<std::string>> copies_on(const Client& client, const std::string&
   std::set<std::string> names(figures.vms_set_aside().begin(), figures.vms_set_aside().end());
   for (const std::string& name : names_under(said, keys::finding_on(host))) {
     const auto finding = decode<records::Finding>(said, keys::finding_on(host, name));
-    if (!finding.ok() || finding->has_copy()) names.insert(name);
+    // A host that has been asked, and has not said that it lacks the VM, may have it.
+    if (!finding.ok() || finding->has_copy() || finding->word() != records::Finding::LACKS)
+      names.insert(name);
     if (!finding.ok() || !finding->has_copy()) continue;
     ASSIGN_OR_RETURN(const std::optional<records::Vm> record, client.registry().record_of(name));
     if (!record || is_namesake(finding->copy(), *record)) unrecorded.push_back(finding->copy());

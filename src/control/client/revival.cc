@@ -95,6 +95,15 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
         name, host);
   }
 
+  copy.set_epoch(chosen.copy().epoch());
+  ASSIGN_OR_RETURN(const bool outdated, was_outdated_when_given_up(client.store(), copy));
+  if (outdated && !record && !force) {
+    return error(Code::kFailedPrecondition,
+                 "VM {} was given up with its host, and had run on since this copy was stopped; "
+                 "use --force to run the copy without those writes",
+                 name);
+  }
+
   api::ReviveVmRequest request;
   request.set_name(name);
   request.set_recorded_epoch(record ? record->epoch() : 0);

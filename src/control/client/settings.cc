@@ -4,9 +4,10 @@
 #include <unistd.h>
 
 #include <cstdlib>
-#include <fstream>
+#include <sstream>
 
 #include "base/file.h"
+#include "base/meant_path.h"
 #include "hypervisor/simulated/scenario/table_reader.h"
 
 namespace caravan {
@@ -59,6 +60,7 @@ Result<Settings> load_settings(const fs::path& path) {
   Settings settings;
   const auto read = [&](TableReader& file) {
     settings = {file.list("etcd"), file.text("certs"), file.boolean("insecure", false)};
+    file.check("certs", check_path(settings.certs));
   };
   if (may_be_there(path)) RETURN_IF_ERROR(read_settings_file(path, read));
   if (!settings.certs.empty()) settings.certs = path.parent_path() / settings.certs;
@@ -101,9 +103,7 @@ Status save_settings(const Settings& settings, const fs::path& cluster_directory
                           {"certs", settings.certs.string()},
                           {"insecure", settings.insecure}};
   const fs::path path = cluster_directory / kSettingsFile;
-  std::ofstream file(path);
-  file << table << std::endl;
-  return file ? ok() : os_error("cannot write {}", path.string());
+  return replace_file(path, (std::ostringstream() << table << '\n').str(), 0644);
 }
 
 Result<Settings> complete_settings(Settings given, const fs::path& cluster_directory,

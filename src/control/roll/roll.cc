@@ -203,6 +203,12 @@ void end_if_over(Roll& roll, bool may_begin, int64_t now_ms, const MixFinder& fi
     roll.set_state(Roll::HALTED);
     roll.set_reason(fmt::format("interrupted hosts: {}, and --max-unavailable is {}", interrupted,
                                 most_unavailable(roll.options())));
+  } else if (may_begin && count_unavailable(roll) >= most_unavailable(roll.options()) &&
+             std::ranges::none_of(roll.hosts(), awaits_second_turn)) {
+    roll.set_state(Roll::HALTED);
+    roll.set_reason(
+        fmt::format("failed hosts that are out of service: {}, and --max-unavailable is {}",
+                    count_unavailable(roll), most_unavailable(roll.options())));
   } else {
     return;
   }
@@ -246,7 +252,8 @@ int64_t count_in_hand(const Roll& roll) {
 }
 
 int64_t count_unavailable(const Roll& roll) {
-  return count_in_hand(roll) + std::ranges::count_if(roll.hosts(), awaits_second_turn);
+  return count_in_hand(roll) + std::ranges::count_if(roll.hosts(), awaits_second_turn) +
+         std::ranges::count_if(roll.hosts(), is_left_out);
 }
 
 bool is_owed_a_refill(const Roll& roll, const Mix& mix) {

@@ -48,6 +48,10 @@ inline bool is_stuck(const api::RollHost& host) { return host.step() > api::Roll
 inline bool awaits_second_turn(const api::RollHost& host) {
   return host.step() == api::RollHost::PENDING && host.half_serviced();
 }
+// It has failed after its hook began, and the roll leaves it cordoned.
+inline bool is_left_out(const api::RollHost& host) {
+  return host.step() == api::RollHost::FAILED && host.cordoned();
+}
 inline bool is_under_way(const api::RollHost& host) {
   return host.step() > api::RollHost::PENDING && host.step() < api::RollHost::DONE;
 }
@@ -59,7 +63,7 @@ const api::RollHost* find_host(const api::Roll& roll, const std::string& name);
 int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier);
 // Hosts that are under way, and those whose hook may still be running.
 int64_t count_in_hand(const api::Roll& roll);
-// Those, and the ones that await a second turn.
+// Those, and the ones that have been left out of service or await a second turn.
 int64_t count_unavailable(const api::Roll& roll);
 inline uint32_t most_unavailable(const api::RollOptions& options) {
   return options.max_unavailable() > 0 ? options.max_unavailable() : options.max_parallel();

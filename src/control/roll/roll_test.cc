@@ -159,7 +159,7 @@ TEST_F(RollTest, HaltsWhenTooManyFailAndRunsNoFurtherHook) {
 
   must(resume_roll(roll_));
   tick();
-  EXPECT_THAT(under_way(), ElementsAre("a1", "a2"));
+  EXPECT_THAT(under_way(), ElementsAre("a1"));  // The other place is the failed host's.
 }
 
 TEST_F(RollTest, AHostWhoseHookHasFailedStaysCordonedThoughItsRetryNeverGetsToTheHook) {
@@ -219,6 +219,29 @@ TEST_F(RollTest, CountsAHostWhoseHookMayStillRunAsUnavailable) {
   must(resume_roll(roll_));
   complete("a0");
   EXPECT_THAT(under_way(), ElementsAre("a1"));
+}
+
+TEST_F(RollTest, CountsAHostThatHasFailedInItsHookOrItsReturnAsUnavailable) {
+  for (const int steps : {1, 2}) {
+    add_site("a", 0, 4);
+    options_.set_max_failures(4);
+    set_limits(1, 2);
+    start();
+    for (const char* name : {"a0", "a1"}) {
+      for (int step = 0; step < steps; ++step) end(name);
+      end(name, failure_);
+    }
+    EXPECT_THAT(under_way(), IsEmpty());
+    EXPECT_EQ(roll_.state(), Roll::HALTED);
+    EXPECT_THAT(roll_.reason(), testing::HasSubstr("--max-unavailable"));
+
+    must(retry_hosts(roll_, {"a1"}, now_ms_));
+    must(resume_roll(roll_));
+    tick();
+    EXPECT_THAT(under_way(), ElementsAre("a1"));
+    complete("a1");
+    EXPECT_THAT(under_way(), ElementsAre("a2"));
+  }
 }
 
 TEST_F(RollTest, RemembersAHostsTemplatesUntilTheirLossIsAccepted) {
@@ -477,7 +500,7 @@ TEST_F(RollTest, OwesNoRefillToAHostThatHasBeenDeleted) {
   EXPECT_EQ(roll_.state(), Roll::DONE);
 }
 
-TEST_F(RollTest, CountsARetriedHostAsUnavailableUntilItIsDoneOrHasFailed) {
+TEST_F(RollTest, CountsARetriedHostAsUnavailableUntilItIsDone) {
   add_site("a", 0, 3);
   options_.set_return_timeout_ms(1000);
   options_.set_max_failures(1);
@@ -499,6 +522,11 @@ TEST_F(RollTest, CountsARetriedHostAsUnavailableUntilItIsDoneOrHasFailed) {
   }
   tick(1000);
   EXPECT_EQ(member("a1").reason(), "it is unreachable");
+  tick();
+  EXPECT_THAT(under_way(), IsEmpty());
+  EXPECT_EQ(roll_.state(), Roll::HALTED);
+  excuse_deleted(roll_, "a1", now_ms_);
+  must(resume_roll(roll_));
   tick();
   EXPECT_THAT(under_way(), ElementsAre("a2"));
 }
@@ -527,10 +555,11 @@ TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
     for (const char* site : {"a", "b", "c"}) add_site(site, 8, 4);
     std::mt19937 random(seed);
     std::set<std::string> hooked;
+    const auto is_out = [](const RollHost& host) { return is_stuck(host) && host.cordoned(); };
     for (start(); is_open(roll_); tick(100)) {
-      if (roll_.state() == Roll::HALTED) {  // Its interrupted hosts are as many as may be away.
-        ASSERT_EQ(count_hosts(roll_, RollHost::INTERRUPTED), 7);
-        const auto first = std::ranges::find(roll_.hosts(), RollHost::INTERRUPTED, &RollHost::step);
+      if (roll_.state() == Roll::HALTED) {  // As many hosts are out of service as may be.
+        ASSERT_EQ(std::ranges::count_if(roll_.hosts(), is_out), 7);
+        const auto first = std::ranges::find_if(roll_.hosts(), is_out);
         must(accept_hosts(roll_, {first->name()}));
         must(resume_roll(roll_));
       }
@@ -547,7 +576,7 @@ TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
         if (!host.destination().empty()) involved.insert(host.destination());
       }
       ASSERT_LE(count_hosts(roll_, RollHost::DRAINING), 5);
-      ASSERT_LE(busy.size() + count_hosts(roll_, RollHost::INTERRUPTED), 7);
+      ASSERT_LE(busy.size() + std::ranges::count_if(roll_.hosts(), is_out), 7);
       ASSERT_EQ(std::ranges::adjacent_find(involved), involved.end());
       if (busy.empty()) continue;
 

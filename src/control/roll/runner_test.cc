@@ -188,6 +188,22 @@ TEST_F(RollWithARunner, IsNotTakenOverAtFirstSightDuringAHook) {
   EXPECT_FALSE(standby_takes_over(/*meets_outage=*/false));
 }
 
+TEST_F(RollWithARunner, NorByAStandbyOfLongStandingThatSeesItsLeaseGoneOnce) {
+  must(change_roll(client_, "r-1", [](api::Roll& roll) {
+    roll.mutable_hosts(0)->set_step(RollHost::SERVICING);
+    return ok();
+  }));
+  std::unique_ptr<LeasedKey> lease = must(acquire_runner_lease(*store_, "r-1"));
+  std::atomic<bool> leaving = false;
+  const Instant revoked_at = Clock::now() + 3s;
+  Way way(*store_, [&](const Transaction&) {
+    leaving = lease == nullptr;
+    if (Clock::now() > revoked_at) lease.reset();
+    return ok();
+  });
+  EXPECT_EQ(must(stand_by(way, "r-1", leaving, RollLog([](const std::string&) {}))), nullptr);
+}
+
 TEST_F(RollWithARunner, IsCancelledByAnOperatorWhomThatAlwaysOvertakes) {
   const auto runner_writes = [&] {
     const StoredRoll stored = must(read_roll(*store_, "r-1"));

@@ -80,9 +80,9 @@ class Site {
   }
 
   // From now on, no turn may take another host out of service.
-  void keep_to_second_turns() {
+  void keep_to_second_turns(bool may_refill) {
     std::erase_if(due_, [](const Member& due) { return !awaits_second_turn(*due.progress); });
-    may_refill_ = false;
+    may_refill_ &= may_refill;
   }
 
   size_t hosts_due() const { return due_.size(); }
@@ -348,6 +348,8 @@ Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules
   slots = std::min(slots, kMostTurnsAtOnce);
   // A host that awaits its second turn is out of service already, and needs none of these.
   int64_t places = most_unavailable(limits) - count_unavailable(roll);
+  // A refill's host serves meanwhile, so failed hosts need not keep VMs doubled up.
+  const int64_t left_out = std::ranges::count_if(roll.hosts(), is_left_out);
 
   // The site with the most left to do goes first, or it would still be at it when the rest are
   // done.
@@ -362,7 +364,7 @@ Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules
     Site* const site = queue.top();
     queue.pop();
     const bool full = limits.max_per_site() > 0 && site->drains() >= limits.max_per_site();
-    if (places <= 0) site->keep_to_second_turns();
+    if (places <= 0) site->keep_to_second_turns(/*may_refill=*/places + left_out > 0);
     const size_t earlier = next.turns.size();
     if (full || !site->take_turn(next)) continue;
     --slots;

@@ -1,5 +1,6 @@
 #include "control/roll/standby.h"
 
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -17,8 +18,8 @@ constexpr Duration kReclaimTime = 2s;
 // After an outage it must first find etcd again, and may have to outwait a claim of its own.
 constexpr Duration kTimeAfterOutage = 2 * LeasedKey::kLife;
 
-// A takeover interrupts a hook. So that is worth a wait even to a process which has only just
-// started, and knows of no outage.
+// A takeover interrupts a hook. So that is worth a wait even without an outage, since a member
+// whose disk has stalled may revoke a live runner's lease.
 bool has_hook_running(Store& store, const std::string& id) {
   const Result<StoredRoll> stored = read_roll(store, id);
   return !stored.ok() || count_hosts(stored->roll, api::RollHost::SERVICING) > 0;
@@ -30,7 +31,7 @@ bool has_hook_running(Store& store, const std::string& id) {
 Result<std::unique_ptr<LeasedKey>> stand_by(Store& store, const std::string& id,
                                             const std::atomic<bool>& leaving, const RollLog& log) {
   std::string announced;
-  const Instant first_look = Clock::now();
+  std::optional<Instant> first_missed;
   Instant not_before;
   for (; !leaving; std::this_thread::sleep_for(kInterval)) {
     const Instant began = Clock::now();
@@ -41,12 +42,14 @@ Result<std::unique_ptr<LeasedKey>> stand_by(Store& store, const std::string& id,
     RETURN_IF_ERROR(head.status());
     if (is_over(*head)) break;
     if (head->runner_alive()) {
+      first_missed.reset();
       if (std::exchange(announced, head->runner()) != head->runner())
         log.say(id, fmt::format("standing by while {} runs it", head->runner()));
       continue;
     }
     if (!head->runner().empty() && began < not_before) continue;
-    if (began < first_look + kReclaimTime && has_hook_running(store, id)) continue;
+    if (!first_missed) first_missed = Clock::now();
+    if (began < *first_missed + kReclaimTime && has_hook_running(store, id)) continue;
     auto lease = acquire_runner_lease(store, id);
     if (lease.ok() && *lease != nullptr) return lease;
   }

@@ -37,25 +37,29 @@ bool used_by_others(int file) {
 
 constexpr const char* kStoreMark = "user.caravan.store";
 
-// If it fails, the file must be removed before the cap changes.
-void mark_as_store(int file) { ::fsetxattr(file, kStoreMark, "1", 1, 0); }
+// Where a file system has no extended attributes, the mark is the sticky bit, which means nothing
+// else on a file. If that fails too, a file that is left with data must be removed by hand.
+void mark_as_store(int file) {
+  struct stat status {};
+  if (::fsetxattr(file, kStoreMark, "1", 1, 0) != 0 && ::fstat(file, &status) == 0)
+    ::fchmod(file, status.st_mode | S_ISVTX);
+}
 
-// False on a file system that keeps no marks.
-bool has_unmarked_data(const Fd& file) {
-  if (::fgetxattr(file.get(), kStoreMark, nullptr, 0) >= 0 || errno == ENOTSUP) return false;
+bool has_unmarked_data(const Fd& file, const struct stat& status) {
+  if (::fgetxattr(file.get(), kStoreMark, nullptr, 0) >= 0 || (status.st_mode & S_ISVTX) != 0)
+    return false;
   return ::lseek(file.get(), 0, SEEK_DATA) >= 0 || errno != ENXIO;
 }
 
 // A store has the zero frame, and then as many bytes as its cap. That is the present cap, or the
-// one frame that a sweeper leaves, or whole MiB. Release 0.1.0 left no mark, so a file of the
-// present cap needs none.
+// one frame that a sweeper leaves, or whole MiB.
 Status check_is_store(const Fd& file, size_t bytes, const std::filesystem::path& path) {
   struct stat status {};
   if (::fstat(file.get(), &status) != 0) return os_error("cannot measure {}", path.string());
   const auto size = static_cast<size_t>(status.st_size);
   const bool of_some_cap = size == Arena::frames_file_bytes(1) || size % kMiB == kPageBytes;
   if (S_ISREG(status.st_mode) &&
-      (size == 0 || size == bytes || (of_some_cap && !has_unmarked_data(file)))) {
+      (size == 0 || ((size == bytes || of_some_cap) && !has_unmarked_data(file, status)))) {
     std::array<char, kPageBytes> first{};
     if (::pread(file.get(), first.data(), first.size(), 0) < 0)
       return os_error("cannot read {}", path.string());

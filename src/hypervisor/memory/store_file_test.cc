@@ -34,7 +34,8 @@ class StoreFile : public testing::Test {
 TEST_F(StoreFile, AnyOtherFileIsLeftWhole) {
   for (const std::string& other :
        {std::string("a note"), store_of(kMiB - kPageBytes), std::string(kMiB + kPageBytes, 'x'),
-        std::string((kFrames + 1) * kPageBytes, 'x'), store_of(kMiB), store_of(kPageBytes)}) {
+        std::string((kFrames + 1) * kPageBytes, 'x'), store_of(kMiB), store_of(kPageBytes),
+        store_of(size_t{kFrames} * kPageBytes)}) {
     EXPECT_THAT(open_over(other), FailsWith(Code::kInvalidArgument, "left as it is"));
     EXPECT_TRUE(contents() == other);
   }
@@ -44,13 +45,17 @@ TEST_F(StoreFile, AnEarlierOneIsUsedAgainThoughTheCapHasChanged) {
   for (const size_t cap_bytes :
        {size_t{0}, size_t{kPageBytes}, size_t{kFrames} * kPageBytes, size_t{2} * kMiB}) {
     std::filesystem::remove(path_);
-    if (const auto frames = static_cast<uint32_t>(cap_bytes / kPageBytes);
-        frames > 0 && frames != kFrames)
-      must(FrameStore::create(frames, path_).status());  // The others need no mark.
+    if (const auto frames = static_cast<uint32_t>(cap_bytes / kPageBytes); frames > 0)
+      must(FrameStore::create(frames, path_).status());  // An empty one needs no mark.
     std::ofstream(path_) << (cap_bytes > 0 ? store_of(cap_bytes) : "");
     must(FrameStore::create(kFrames, path_).status());
     EXPECT_TRUE(contents() == std::string((kFrames + 1) * kPageBytes, '\0'));
   }
+}
+
+TEST_F(StoreFile, TheStickyBitMarksOneWhereThereAreNoExtendedAttributes) {
+  must(replace_file(path_, store_of(kMiB), 01600));
+  must(FrameStore::create(kFrames, path_).status());
 }
 
 TEST_F(StoreFile, FreeFramesThatHaveTheirSpaceCanBeHadFromAFullDisk) {

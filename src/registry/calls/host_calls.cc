@@ -9,6 +9,7 @@
 #include "registry/records/access.h"
 #include "registry/records/events.h"
 #include "registry/records/keys.h"
+#include "registry/records/ports.h"
 #include "registry/recovery/stamps.h"
 #include "registry/store/guarded_store.h"
 
@@ -55,7 +56,8 @@ class Call {
       case Request::kExpireEvents:
         return expire_events(store_, host, kEventsKeptFor);
       case Request::kReadPorts:
-        return give(registry_.ports(request.read_ports()));
+        RETURN_IF_ERROR(give(registry_.ports(request.read_ports())));
+        return give(unheard_among(store_, answer_.ports(), host));
       case Request::kHoldPorts:
         return registry_.hold_ports(self_, request.hold_ports().ip(), request.hold_ports().own());
 

@@ -258,7 +258,10 @@ TEST_F(Calls, ARemovalVoidsALateRevival) {
 TEST_F(Calls, AHostReplacesOnlyItsOwnPorts) {
   must(a_.hold_ports("192.0.2.1", 1h, [](auto&) { return PortBlocks{{16384}}; }));
   must(b_.hold_ports("192.0.2.1", 1h, [](auto&) { return PortBlocks{}; }));
-  EXPECT_THAT(must(registry_.ports("192.0.2.1")).holdings(), SizeIs(1));
+  const records::Ports ports = must(registry_.ports("192.0.2.1"));
+  ASSERT_THAT(ports.holdings(), SizeIs(2));
+  for (const auto& holding : ports.holdings())
+    EXPECT_EQ(holding.first_ports_size(), holding.host() == "a" ? 1 : 0);
 }
 
 TEST_F(Calls, AnyMemberKnowsThatAnAgentHasBeenReplaced) {

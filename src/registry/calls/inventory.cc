@@ -188,8 +188,10 @@ class Trial {
     const bool in_place = evidence.record && same_place(*evidence.record, vm);
     if (copy.state() == Copy::STOPPED || (copy.state() == Copy::RESIDENT && !in_place))
       *wanted_[vm.name()].mutable_copy() = vm;
-    // A revival may yet fail.
-    if (copy.state() == Copy::BUSY && earlier(vm.name()).has_copy())
+    // A revival may yet fail, and a copy that one has passed over may be busy until it is stopped.
+    const Finding before = earlier(vm.name());
+    const bool passed_over = !in_place && evidence.passed_over;
+    if ((copy.state() == Copy::BUSY && before.has_copy()) || passed_over)
       *wanted_[vm.name()].mutable_copy() = vm;
     if (copy.state() == Copy::RESIDENT && !in_place && ruling.action != Ruling::kStop) {
       depends_on_others_ = true;

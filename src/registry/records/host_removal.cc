@@ -126,6 +126,7 @@ class Remover {
     const bool disputed = now.has(keys::finding_on(host_, vm.name()));
     std::ranges::move(marks_of_deletion(vm, Hearing::in(now, host_), disputed),
                       std::back_inserter(deletion.writes));
+    deletion.writes.push_back(giving_up_of(vm));
     return deletion;
   }
 

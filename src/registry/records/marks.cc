@@ -75,17 +75,8 @@ bool is_overruled(const Snapshot& snapshot, const records::Vm& copy, GenerationI
 }
 
 Status note_deleted_for_good(Store& store, std::span<const records::Vm> vms) {
-  ASSIGN_OR_RETURN(Findings findings, read_findings(store, vms));
-  std::vector<KeyRange> displacements;
-  for (const records::Vm& vm : vms)
-    displacements.push_back(KeyRange::only(keys::displaced(uid_of(vm))));
-  ASSIGN_OR_RETURN(const Snapshot marks, store.read(displacements));
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
-    const auto has_it = [&](const auto& each) { return each.second.copy().uid() == vm.uid(); };
-    // A host that a revival has passed over may have yet to report its copy.
-    if (std::ranges::none_of(findings[vm.name()], has_it) && displaced_up_to(marks, vm) == 0)
-      continue;
     parts.push_back({.conditions = {Condition::absent(KeyRange::only(keys::vm(vm.name())))},
                      .writes = {{overruling_of(vm, GenerationId::kNone).key, kForGood}}});
   }
@@ -97,6 +88,42 @@ Status note_deleted_for_good(Store& store, std::span<const records::Vm> vms) {
 
 bool is_deleted_for_good(const Snapshot& snapshot, const records::Vm& copy) {
   return snapshot.has(overruling_of(copy, GenerationId::kNone).key, kForGood);
+}
+
+Write giving_up_of(const records::Vm& vm) {
+  return {keys::overruled(uid_of(vm) + "/~"), std::to_string(vm.epoch())};
+}
+
+// A copy that the VM's last move left behind is one epoch earlier.
+Result<bool> was_outdated_when_given_up(Store& store, const records::Vm& copy) {
+  const std::string key = giving_up_of(copy).key;
+  ASSIGN_OR_RETURN(const Snapshot mark, store.read({KeyRange::only(key)}));
+  return parse_number<uint64_t>(mark.value_of(key)).value_or(0) > copy.epoch() + 1;
+}
+
+Result<std::vector<records::Vm>> unrecorded_copies(Store& store,
+                                                   std::span<const records::Vm> named) {
+  ASSIGN_OR_RETURN(const Findings findings, read_findings(store, named));
+  std::vector<records::Vm> copies;
+  for (const auto& [name, by_host] : findings) {
+    for (const auto& [host, finding] : by_host) {
+      if (!finding.has_copy()) continue;
+      const records::Vm& copy = finding.copy();
+      const std::vector traces = {KeyRange::only(keys::vm(name)),
+                                  KeyRange::only(keys::tombstone(host, uid_of(copy))),
+                                  KeyRange::only(overruling_of(copy, GenerationId::kNone).key)};
+      ASSIGN_OR_RETURN(const Snapshot known, store.read(traces));
+      if (known.entries.empty()) copies.push_back(copy);
+    }
+  }
+  return copies;
+}
+
+std::string describe_unrecorded(const records::Vm& copy) {
+  return fmt::format(
+      "etcd has no record of it, but {0} has a copy; see `caravan host show {0}`, and revive or "
+      "discard one that is in quarantine",
+      copy.host());
 }
 
 // Release 0.1.0 wrote a signature in place of the epoch.

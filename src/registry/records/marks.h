@@ -13,7 +13,8 @@
 
 namespace caravan {
 
-// A tombstone, and perhaps more. `disputed` is whether the VM's host has a finding under its name.
+// A tombstone, and perhaps more. `disputed` is whether the VM's host has a finding under its name,
+// or another host has a copy.
 std::vector<Write> marks_of_deletion(const records::Vm& vm, const Hearing& host, bool disputed);
 // The epoch in which it was deleted on its host.
 std::optional<uint64_t> tombstone_in(const Snapshot& snapshot, const records::Vm& vm);
@@ -33,9 +34,19 @@ Write overruling_of(const records::Vm& vm, GenerationId generation);
 bool is_overruled(const Snapshot& snapshot, const records::Vm& copy, GenerationId generation,
                   bool exists);
 
-// After a forced deletion: no copy of these that a host has reported may be revived.
+// After a forced deletion: no copy of these may be revived, whenever it turns up.
 Status note_deleted_for_good(Store& store, std::span<const records::Vm> vms);
 bool is_deleted_for_good(const Snapshot& snapshot, const records::Vm& copy);
+
+// The VM was deleted with its host. A copy that it had left far behind then lacks its writes.
+Write giving_up_of(const records::Vm& vm);
+Result<bool> was_outdated_when_given_up(Store& store, const records::Vm& copy);
+
+// The copies that hosts have reported under those names, of VMs that have no record and are not
+// known to have been deleted. Such a VM exists, and keeps its name.
+Result<std::vector<records::Vm>> unrecorded_copies(Store& store,
+                                                   std::span<const records::Vm> named);
+std::string describe_unrecorded(const records::Vm& copy);  // With what to do about it.
 
 bool is_bequeathed(const Snapshot& snapshot, const records::Vm& copy);
 // The record that a bequest makes has an epoch which a real move may use too.

@@ -3,16 +3,23 @@
 
 #include "registry/records/ports.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/file.h"
 #include "base/random.h"
+#include "base/units.h"
 #include "proto/calls.pb.h"
 #include "registry/calls/host_registry.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
+#include "registry/recovery/generation.h"
 #include "registry/registry.h"
 
 namespace caravan {
 namespace {
+
+// An address rests for ten minutes once its redirects have ended.
+constexpr Duration kLongestRest = 12min;
 
 // Names the clock that `Clock` reads. If the kernel does not, it is taken to end with the process.
 const std::string& this_boot() {
@@ -63,6 +70,7 @@ records::Ports ports_of_others(const records::Ports& all, const Incarnation& sel
   records::Ports others;
   others.set_latest(all.latest());
   for (records::Ports::Holding holding : all.holdings()) {
+    if (holding.host() == self.host && holding.first_ports().empty()) continue;
     if (holding.host() == self.host && holding.boot() != this_boot()) {
       if (holding.incarnation() == self.number && holding.boot().empty()) continue;
       holding.set_boot(this_boot());
@@ -72,6 +80,25 @@ records::Ports ports_of_others(const records::Ports& all, const Incarnation& sel
       *others.add_holdings() = std::move(holding);
   }
   return others;
+}
+
+Result<std::vector<std::string>> unheard_among(Store& store, const records::Ports& ports,
+                                               const std::string& asker) {
+  std::set<std::string> others;
+  for (const records::Ports::Holding& holding : ports.holdings()) others.insert(holding.host());
+  others.erase(asker);
+  std::vector<std::string> unheard;
+  if (others.empty()) return unheard;
+  ASSIGN_OR_RETURN(const Snapshot now, store.read({KeyRange::only(keys::generation())}));
+  const records::Generation generation = generation_in(now);
+  if (generation.cause() > records::Generation::ROLLED_BACK ||
+      unix_ms() - generation.began_unix_ms() > kLongestRest / 1ms)
+    return unheard;
+  for (const std::string& host : others) {
+    ASSIGN_OR_RETURN(const Hearing hearing, hearing_of(store, host));
+    if (!hearing.spoken && (hearing.awaited || hearing.given_up)) unheard.push_back(host);
+  }
+  return unheard;
 }
 
 Status HostRegistry::hold_ports(const std::string& ip, Duration cooldown,
@@ -86,7 +113,13 @@ Status HostRegistry::hold_ports(const std::string& ip, Duration cooldown,
     if (sent == holdings_of(host_, read.ports())) return true;
     records::Ports others = ports_of_others(read.ports(), self, cooldown);
     add_lost(others, remembered);
-    const PortBlocks chosen = choose(blocks_in(others));
+    PortBlocks taken = blocks_in(others);
+    if (!read.names().empty()) {
+      spdlog::warn("VMs get no new ports for up to {}, until host {} has said which it used on {}",
+                   format_duration(kLongestRest), read.names(0), ip);
+      for (int port = 0; port <= UINT16_MAX; ++port) taken.first_ports.insert(port);
+    }
+    const PortBlocks chosen = choose(taken);
 
     calls::Request request;
     request.mutable_hold_ports()->set_ip(ip);
@@ -95,12 +128,11 @@ Status HostRegistry::hold_ports(const std::string& ip, Duration cooldown,
     for (const records::Ports::Holding& holding : others.holdings()) {
       if (holding.host() == host_) *own.add_holdings() = holding;
     }
-    if (!chosen.first_ports.empty()) {
-      records::Ports::Holding& held = *own.add_holdings();
-      held.set_host(host_);
-      held.set_incarnation(self.number);
-      held.mutable_first_ports()->Add(chosen.first_ports.begin(), chosen.first_ports.end());
-    }
+    // Even with no ports, it shows that this host is on the address.
+    records::Ports::Holding& held = *own.add_holdings();
+    held.set_host(host_);
+    held.set_incarnation(self.number);
+    held.mutable_first_ports()->Add(chosen.first_ports.begin(), chosen.first_ports.end());
     sent = holdings_of(host_, own);
     ASSIGN_OR_RETURN(const calls::Answer written, call_once(request, read.revision()));
     return !written.overtaken();

@@ -38,6 +38,17 @@ Transaction note_in(const std::string& migration, const records::Vm& vm) {
           .writes = {{keys::revived(migration, vm.name()), ""}}};
 }
 
+// The host in `record` loses it unasked. Until its next inventory replaces this, it may have a copy
+// with writes that no other has.
+Transaction question_to_owner(const records::Vm& record) {
+  records::Finding question;
+  *question.mutable_record() = record;
+  question.set_word(records::Finding::ASKED);
+  const std::string key = keys::finding_on(record.host(), record.name());
+  return {.conditions = {Condition::absent(KeyRange::only(key))},
+          .writes = {{key, question.SerializeAsString()}}};
+}
+
 // A host has only one guest of a name. So if the host in the `record` of another VM has a copy of
 // `vm`, that record is of a predecessor, and a restore has brought it back.
 Result<bool> is_outdated(Store& store, const records::Vm& record, const records::Vm& vm) {
@@ -92,6 +103,7 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
     if (recorded && recorded->host() != self.host) {
       ASSIGN_OR_RETURN(revival.conditions.emplace_back(),
                        check_unclaimed(*store_, *recorded, round));
+      revival.parts.push_back(question_to_owner(*recorded));
     }
     ASSIGN_OR_RETURN(const auto after, store_->transact(revival));
     if (after.has(key.begin, vm.SerializeAsString())) return ok();

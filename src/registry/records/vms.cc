@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "registry/calls/inventory.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
 #include "registry/records/marks.h"
@@ -29,6 +30,16 @@ std::vector<Condition> none_written_since(std::vector<KeyRange> ranges, Revision
     conditions.push_back(Condition::not_written_since({ranges[i].begin, last.end}, revision));
   }
   return conditions;
+}
+
+Status check_no_unrecorded_namesake(Store& store, std::span<const records::Vm> vms) {
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> copies, unrecorded_copies(store, vms));
+  for (const records::Vm& copy : copies) {
+    if (std::ranges::count(vms, copy.uid(), &records::Vm::uid) > 0) continue;
+    return error(Code::kAlreadyExists, "a VM named '{}' already exists: {}; or choose another name",
+                 copy.name(), describe_unrecorded(copy));
+  }
+  return ok();
 }
 
 Result<Transaction> plan_addition(Store& store, const Snapshot& snapshot,
@@ -57,7 +68,10 @@ Result<Transaction> plan_addition(Store& store, const Snapshot& snapshot,
   // A host that has yet to speak may have a VM of any name.
   if (!parts.empty() && !snapshot.within(KeyRange::under(keys::awaited())).empty())
     RETURN_IF_ERROR(check_nobody_awaited(store, "tell whether a name is free"));
-  if (!parts.empty()) addition.conditions.push_back(nobody_awaited());
+  if (!parts.empty()) {
+    RETURN_IF_ERROR(check_no_unrecorded_namesake(store, vms));
+    addition.conditions.push_back(nobody_awaited());
+  }
   addition.add_parts(std::move(parts));
   return addition;
 }
@@ -66,18 +80,17 @@ Result<Transaction> plan_addition(Store& store, const Snapshot& snapshot,
 using Leaving = std::map<std::string, std::vector<Write>>;
 
 Result<Leaving> left_by_deletion(Store& store, std::span<const records::Vm> vms) {
-  std::vector<KeyRange> ranges;
-  for (const records::Vm& vm : vms)
-    ranges.push_back(KeyRange::only(keys::finding(vm.name(), vm.host())));
-  ASSIGN_OR_RETURN(const Snapshot findings, store.read(ranges));
+  ASSIGN_OR_RETURN(Findings findings, read_findings(store, vms));
   Leaving leaving;
   std::map<std::string, Hearing> hearings;
   for (const records::Vm& vm : vms) {
     if (!hearings.contains(vm.host())) {
       ASSIGN_OR_RETURN(hearings[vm.host()], hearing_of(store, vm.host()));
     }
-    leaving[vm.name()] = marks_of_deletion(vm, hearings.at(vm.host()),
-                                           findings.has(keys::finding(vm.name(), vm.host())));
+    const bool disputed = std::ranges::any_of(findings[vm.name()], [&](const auto& each) {
+      return each.first == vm.host() || each.second.copy().uid() == vm.uid();
+    });
+    leaving[vm.name()] = marks_of_deletion(vm, hearings.at(vm.host()), disputed);
   }
   return leaving;
 }
@@ -232,6 +245,13 @@ Result<records::Vm> Registry::vm(const std::string& name) {
   RETURN_IF_ERROR(check_nobody_awaited(*store_, fmt::format("tell whether VM {} exists", name)));
   ASSIGN_OR_RETURN(record, record_of(name));  // The last host may only just have spoken.
   if (record) return *record;
+  records::Vm named;
+  named.set_name(name);
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> copies, unrecorded_copies(*store_, {&named, 1}));
+  if (!copies.empty()) {
+    return error(Code::kFailedPrecondition, "VM {} is in an unknown state: {}", name,
+                 describe_unrecorded(copies.front()));
+  }
   return error(Code::kNotFound, "no VM is named '{}'; see `caravan vm list`", name);
 }
 

@@ -17,6 +17,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | entry | subject |
 | --- | --- |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
+| [where-the-time-goes.md](where-the-time-goes.md) | A drain at full size, beside the least that its hardware needs |
+| [timeline.md](timeline.md) | A migration's timeline, and the sentence that names the cause of its length |
 | [tables-first.md](tables-first.md) | How sharing is found on the source and rebuilt on the destination |
 | [admission.md](admission.md) | How much of a forecast of growth counts against a drain |
 | [addresses.md](addresses.md) | How a port is kept from coming to mean another guest |
@@ -117,6 +119,5 @@ The independent checks, testers and reviews that the entries name were AI models
 | [moving-disks.md](moving-disks.md) | A disk as more pages, its log on loan, and the commit under power cuts |
 | [local.md](local.md) | A drain without the centre |
 | [joining.md](joining.md) | Tokens, renewal by the members, and the drainer |
-| [timeline.md](timeline.md) | A migration's timeline, and the page at 10,000 hosts |
 | [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
 | [catalogue.md](catalogue.md) | Listings from a member's memory |

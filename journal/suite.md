@@ -112,3 +112,28 @@ The tests that the registry replaced, such as those of forged records and second
 ## The simulator's restore lost revisions
 
 Seed 1148 with `--random-planner` said that a lying host had erased an event. The simulator restored a snapshot key by key, so the revision could end below the snapshot's, which a real restore keeps. Events then had keys from the future, and the next writer cleared them as forged. The simulated restore now reaches the snapshot's revision. The judge is unchanged, and the seed makes the same call and passes.
+
+## Room for 0.3.0
+
+`./dev test` took 55 minutes, and for half of that the machine was mostly idle.
+
+- The three builds, the two earlier releases, the lint and the tests in simulated time now run first and side by side. The C++ tests on a real clock used to run beside the seeds, and now follow them.
+- The cluster tests have 16 workers where they had 10, and 10 under a sanitizer where they had 8.
+- The planted bugs, the fuzzers and the cluster tests under the thread sanitizer moved to `./dev test --all`. No limit or seed changed, and nothing is retried.
+- Every test's unit was compiled with the path of its checkout, so no other checkout's cache served it. Only `tests/main.cc` has that path now.
+
+**Release 0.1.0 is still built, and is no stored fixture.** Its running VMs cannot be stored, and stored certificates would expire. The build is cached, and runs beside the others.
+
+### What a compile costs
+
+These are processor seconds of one run each, on a busy machine.
+
+| | `outbound.cc` | `runner.cc` | `loan_test.cc` |
+| --- | ---: | ---: | ---: |
+| GCC 12, as we build | 14.8 | 9.8 | 19.9 |
+| GCC 12 at `-O1`, with the libraries' headers precompiled | 13.8 | 8.8 | 17.2 |
+| Clang 16 at `-O1`, with the same | 8.0 | 5.9 | 12.1 |
+| Clang 16 at `-O0`, with the same | 7.0 | 4.4 | 9.0 |
+
+Two thirds of a unit is the parsing of headers. The vectors of variants in `protocol/events.h` cost 2 s in every unit that includes it. Nothing was changed.
+Unity builds would share that work, but names in the files' anonymous namespaces collide.

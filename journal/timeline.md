@@ -40,3 +40,17 @@ Chromium was served a generated overview of 7.2 MB, and no real fleet: 10,000 ho
 | The 180 sites that most need a look | 2,461 px | 0.64 s | 0.08–0.10 s |
 
 Speed was the lesser trouble. The three hosts that had lost VMs were somewhere among 10,000 tiles, and now come first. The overview's size and the server's time for it are unchanged.
+
+## The sentence that names the cause
+
+The totals by phase already name a cut, a pause or a wait for etcd. They do not say why the copy itself was slow, so the source samples that with each status.
+
+| option | verdict |
+| --- | --- |
+| The kernel's `tcpi_busy_time` and `tcpi_rwnd_limited` | Not built. A flow on a long path is always busy, and our receiver narrows the window on purpose when the *link* is the limit. |
+| Time the first stream's waits in its loop | Not built. It blocks inside TLS as well, and it looks at its socket just after filling it. |
+| Look at the pacer and at the first stream's socket ten times a second | Chosen. Nothing unsent means that the source is behind. Bytes that wait behind packets in flight mean the link, and bytes that wait behind none mean the destination. |
+
+Pages that were sent again take their share of the copy's time, and that share is put down to the writers.
+It is a sample, so a drain of two seconds has an error of some 10 points. On a machine with a load of 100, an unshaped cable was blamed for 47% of a drain, since the destination's kernel was late with its acknowledgements.
+Two packets in flight now still count as none. That change was not measured by itself.

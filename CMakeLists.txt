@@ -23,6 +23,7 @@ foreach(folder
     registry
     plan
     migration/protocol migration/transfer migration/policy migration/transport migration
+    migration/save
     agent/web agent/host agent/daemon
     member
     control/client control/placement control/roll

@@ -33,9 +33,10 @@ export function draw({ hosts, migrations, rolls, only_host }) {
 }
 
 // What is wrong with a host's VMs, of which its state says nothing.
-const ailment = ({ vms_lost: lost, vms_waiting_for_memory: waiting }) =>
+const ailment = ({ vms_lost: lost, vms_saved: saved, vms_waiting_for_memory: waiting }) =>
   [
     lost > 0 && `${count(lost, "VM")} lost`,
+    saved > 0 && `${count(saved, "VM")} saved`,
     waiting > 0 && `${count(waiting, "VM")} waiting for memory`,
   ]
     .filter(Boolean)

@@ -21,6 +21,8 @@ export function draw({ host, vms, census }) {
     warn(host.state === "unreachable", "Its agent answers, but does not reach etcd."),
     warn(quarantined.length, `This host has copies in quarantine: ${quarantined.join(", ")}.`),
     warn(host.vms_lost, `${count(host.vms_lost, "VM")} lost.`),
+    warn(host.vms_saved, `${count(host.vms_saved, "VM")} saved, and not running.`),
+    host.save_warnings.map((text) => h("p.notice.bad", "Warning: ", text)),
     warn(waiting, `The host is full: ${count(waiting, "VM")} cannot write.`),
     warn(host.vms_in_doubt, `${count(host.vms_in_doubt, "VM")} in doubt until etcd answers.`),
     warn(census.frames_leaked, `${count(census.frames_leaked, "frame")} leaked.`),

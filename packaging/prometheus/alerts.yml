@@ -79,6 +79,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps {{ $value }} stopped VMs that may run nowhere."
 
+      - alert: CaravanVmsSaved
+        expr: caravan_vms{state="saved"} > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is up, and {{ $value }} of its VMs are still saved."
+
       - alert: CaravanFramesLeaked
         expr: caravan_frames_leaked > 0
         for: 5m

@@ -191,3 +191,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: b}
             exp_annotations: {summary: The member at b will soon be full.}
+
+  - name: VMs that stay saved on a host that is up raise an alert, and those of a reboot do not
+    interval: 1m
+    input_series:
+      - {series: 'caravan_vms{instance="a", state="saved"}', values: 40x10}
+      - {series: 'caravan_vms{instance="b", state="saved"}', values: 0x6 40 40 40 0}
+    alert_rule_test:
+      - eval_time: 9m
+        alertname: CaravanVmsSaved
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, state: saved}
+            exp_annotations: {summary: "a is up, and 40 of its VMs are still saved."}

@@ -76,6 +76,14 @@ void add_agent_command(Program& program) {
   command.add_option("--state-dir", options.state_dir, "A folder of its own")
       ->type_name("DIR")
       ->required();
+  command
+      .add_option("--save-dir", options.save_dir, "Where VMs are saved (default: the state folder)")
+      ->type_name("DIR");
+  // This brings a site's VMs back 10 s after its power, although its uplink is still down. It is
+  // off because a VM then runs although it has been deleted, or goes back in time if its disk was
+  // rolled back. Turn it on where nobody is on site. See journal/saves.md.
+  command.add_flag("--resume-unattended", options.resume_unattended,
+                   "Resume saved VMs even if no member answers");
   add_labels(command, "--label", options.labels, "Hosts with the same `site` are neighbours");
   add_parsed(command, "--history", "TIME", options.history, parse_duration,
              "How long to keep the records of migrations (default: 168h)");

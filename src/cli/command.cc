@@ -15,6 +15,7 @@
 
 #include <unistd.h>
 #include "base/list.h"
+#include "base/socket.h"
 #include "cli/command_line.h"
 #include "cli/vocabulary.h"
 #include "control/client/unsettled.h"
@@ -166,6 +167,12 @@ Program::Program()
   root_.add_option("--certs", settings_.certs, "The folder of certificates")
       ->envname("CARAVAN_CERTS")
       ->type_name("DIR")
+      ->take_last();
+  // This reaches a host whose site is cut off; the gain was not measured. It is off because most
+  // commands need a member. Turn it on to save or resume such a host. See journal/saves.md.
+  root_.add_option("--agent", settings_.agent, "Talk to this agent alone, and to no member")
+      ->check([](const std::string& text) { return message_of(Endpoint::parse(text).status()); })
+      ->type_name("IP:PORT")
       ->take_last();
   // This saves the certificates and the cipher. No comparison with and without it is recorded, but
   // the cipher took 0.09 of the destination's 0.50 to 0.62 cores at 1 Gbit/s

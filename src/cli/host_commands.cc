@@ -35,7 +35,7 @@ Result<Report> list(const Client& client, const HostFilter& filter) {
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
-  RETURN_IF_ERROR(client.host(name).status());
+  if (!client.is_direct()) RETURN_IF_ERROR(client.host(name).status());
   ASSIGN_OR_RETURN(const api::Host host, show_host(client, name));
   return Report{as_json(host), format_details(host)};
 }

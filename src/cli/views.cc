@@ -29,6 +29,8 @@ bool has_figures(const api::Vm& vm) {
 std::string note_on(const api::Host& host) {
   std::vector<std::string> notes;
   if (host.vms_lost() > 0) notes.push_back(count_of(host.vms_lost(), "VM") + " lost");
+  if (host.vms_saved() > 0) notes.push_back(count_of(host.vms_saved(), "VM") + " saved");
+  if (!host.save_warnings().empty()) notes.emplace_back("a save cannot be opened");
   if (host.vms_waiting_for_memory() > 0)
     notes.push_back(count_of(host.vms_waiting_for_memory(), "VM") + " waiting for memory");
   if (!host.closed_because().empty()) notes.push_back(host.closed_because());
@@ -108,6 +110,8 @@ std::string format_details(const api::Host& host) {
                            {"in doubt", to_string(host.vms_in_doubt())},
                            {"store", host.store_path()},
                            {"agent's pid", to_string(host.pid())}});
+  if (host.vms_saved() > 0) rows.push_back({"saved", to_string(host.vms_saved())});
+  for (const std::string& text : host.save_warnings()) rows.push_back({"warning", text});
   if (const int64_t expiry = host.certificate_expires_unix_ms(); expiry > 0)
     rows.push_back({"certificate expires", format_utc(expiry)});
   for (const std::string& text : host.certificate_warnings()) rows.push_back({"warning", text});

@@ -151,6 +151,12 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
 }
 
 Result<Report> list(const Client& client, const VmFilter& filter) {
+  if (client.is_direct() && filter.selector.empty() && filter.labels.empty()) {
+    ASSIGN_OR_RETURN(std::vector<api::Vm> vms, client.direct_agent().list_vms());
+    std::erase_if(vms, [&](auto& vm) { return !filter.host.empty() && vm.host() != filter.host; });
+    if (filter.limit > 0 && vms.size() > filter.limit) vms.resize(filter.limit);
+    return report_list(vms);
+  }
   constexpr const char* kAim = "be sure to list every VM";
   Status whole = check_nobody_awaited(client.store(), kAim);
   if (whole.ok()) whole = check_confirmed(client.store(), kAim);
@@ -178,8 +184,21 @@ Result<Report> pause(const Client& client, const Names& names) {
   return report_list(pause_vms(client, names));
 }
 
-Result<Report> resume(const Client& client, const Names& names) {
-  return report_list(resume_vms(client, names));
+void add_resume(Program& program, CLI::App& group) {
+  struct Flags {
+    Names names;
+    bool force = false;
+  };
+  CLI::App& command = add_command(group, "resume", "Let paused or saved VMs go on",
+                                  "caravan vm resume web-0 web-1");
+  Flags& flags = program.on<Flags>(command, [](const Client& client, const Flags& given) {
+    return report_list(resume_vms(client, given.names, given.force));
+  });
+  add_name(command, "vm", "VM", flags.names, "")->required();
+  // This brings a site back that has lost its uplink; the gain was not measured. It is off because
+  // a VM may then run twice, or go back in time. Turn it on if you know that the VMs have not run
+  // since they were saved. See journal/saves.md.
+  command.add_flag("--force", flags.force, "Resume a save that the registry has not cleared");
 }
 
 Result<Report> remove(const Client& client, const DeleteFlags& flags) {
@@ -364,7 +383,7 @@ void add_vm_commands(Program& program) {
   };
   add("show", show, "Show one VM", "web-0");
   add("pause", pause, "Stop VMs where they are", "web-0 web-1");
-  add("resume", resume, "Let paused VMs go on", "web-0 web-1");
+  add_resume(program, group);
   add("dump", download<&AgentClient::dump_vm>, "Write a VM's memory, raw, to standard output",
       "web-0 | sha256sum");
   add("pagemap", download<&AgentClient::get_page_map>,

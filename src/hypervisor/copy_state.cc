@@ -34,6 +34,7 @@ Marks marks_of(Quarantined state) {
           .runs_ahead = state.ran_ahead};
 }
 Marks marks_of(Gone) { return {Standing::kGone}; }
+Marks marks_of(Saved) { return {Standing::kSaved}; }
 
 }  // namespace
 
@@ -53,6 +54,8 @@ State of(const Metadata& metadata) {
     case Standing::kInDoubt:
       if (metadata.quarantined) return Quarantined{.arrived = true, .committed = committed};
       return InDoubt{committed};
+    case Standing::kSaved:
+      return Saved{};
     case Standing::kGone:
       break;
   }
@@ -62,15 +65,16 @@ State of(const Metadata& metadata) {
 bool may_follow(const State& from, const State& to) {
   // clang-format off
   constexpr std::array<std::array<int, std::variant_size_v<State>>, std::variant_size_v<State>> kTable{{
-  //   Creating  Resident  Lent  Ahead  Arriving  InDoubt  Quarantined  Gone
-      {0,        1,        0,    0,     0,        0,       0,           1},  // From Creating.
-      {0,        1,        1,    0,     0,        0,       1,           1},  // From Resident.
-      {0,        1,        1,    1,     0,        0,       1,           1},  // From Lent.
-      {0,        1,        0,    1,     0,        0,       1,           1},  // From Ahead.
-      {0,        0,        0,    0,     0,        1,       0,           1},  // From Arriving.
-      {0,        1,        0,    0,     1,        1,       1,           1},  // From InDoubt.
-      {0,        1,        0,    0,     0,        0,       1,           1},  // From Quarantined.
-      {0,        0,        0,    0,     0,        0,       0,           1},  // From Gone.
+  //   Creating  Resident  Lent  Ahead  Arriving  InDoubt  Quarantined  Gone  Saved
+      {0,        1,        0,    0,     0,        0,       0,           1,    0},  // From Creating.
+      {0,        1,        1,    0,     0,        0,       1,           1,    1},  // From Resident.
+      {0,        1,        1,    1,     0,        0,       1,           1,    0},  // From Lent.
+      {0,        1,        0,    1,     0,        0,       1,           1,    0},  // From Ahead.
+      {0,        0,        0,    0,     0,        1,       0,           1,    1},  // From Arriving.
+      {0,        1,        0,    0,     1,        1,       1,           1,    0},  // From InDoubt.
+      {0,        1,        0,    0,     0,        0,       1,           1,    0},  // From Quarantined.
+      {0,        0,        0,    0,     0,        0,       0,           1,    0},  // From Gone.
+      {0,        1,        0,    0,     0,        0,       0,           1,    0},  // From Saved.
   }};
   // clang-format on
   return kTable.at(from.index()).at(to.index()) == 1;

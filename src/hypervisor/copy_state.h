@@ -5,7 +5,7 @@
 //   Creating ─▶ Resident ◀─▶ Lent ─▶ Ahead        Arriving ◀─▶ InDoubt ─▶ Resident
 //
 // Ahead leads back to Resident. Quarantined follows any state in which the copy is whole, and leads
-// to Resident. Any state leads to Gone.
+// to Resident. Saved follows Resident or Arriving, and leads to Resident. Any state leads to Gone.
 
 #include <variant>
 
@@ -25,10 +25,13 @@ struct InDoubt { bool committed = false; };
 // Kept stopped for an operator, also under a later agent.
 struct Quarantined { bool arrived = false; bool ran_ahead = false; bool committed = false; };
 struct Gone {};
+// It has its memory only on its way into a file, or out of one (agent/saves).
+struct Saved {};
 
 // clang-format on
 
-using State = std::variant<Creating, Resident, Lent, Ahead, Arriving, InDoubt, Quarantined, Gone>;
+using State =
+    std::variant<Creating, Resident, Lent, Ahead, Arriving, InDoubt, Quarantined, Gone, Saved>;
 
 // Any state that an agent can have left, even in the middle of a change.
 State of(const Metadata& metadata);

@@ -17,9 +17,10 @@ std::shared_ptr<Vm> Hypervisor::find(std::string_view name) const {
   return found == vms_.end() ? nullptr : found->second;
 }
 
-Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
+Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec, Vm* replaced) {
   RETURN_IF_ERROR(check_name("VM", spec.name));
-  if (vms_.contains(spec.name)) {
+  if (const std::shared_ptr<Vm> namesake = find(spec.name);
+      namesake && namesake.get() != replaced) {
     return error(Code::kAlreadyExists, "this host already has a VM named '{}'", spec.name);
   }
   ASSIGN_OR_RETURN(std::unique_ptr<GuestInstance> instance, backend_.create(*this, spec));
@@ -28,6 +29,7 @@ Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
   metadata.id = spec.id;
   metadata.epoch = spec.epoch;
   metadata.standing = spec.standing;
+  if (replaced != nullptr) destroy(*replaced);
   return adopt(std::move(instance));
 }
 
@@ -58,7 +60,7 @@ void Hypervisor::finish_adoption() {
     }
     if (vm->is<copy_state::Ahead>()) vm->start();
     // The last agent may have died between the mark and the stop.
-    if (vm->is<copy_state::Quarantined>()) vm->execution().pause();
+    if (vm->is<copy_state::Quarantined, copy_state::Saved>()) vm->execution().pause();
     if (vm->metadata().standing == Standing::kInDoubt) vm->execution().set_expiry(kNever);
     if (vm->metadata().standing == Standing::kArriving) destroy(*vm);
   }

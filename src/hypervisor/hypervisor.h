@@ -53,8 +53,9 @@ class Hypervisor {
   // Every copy that holds frames, which includes those that are gone and not yet dismantled.
   std::vector<std::shared_ptr<Vm>> copies() const;
 
-  // A VM with no process yet, and every page on the zero frame.
-  Result<std::shared_ptr<Vm>> create(const GuestSpec& spec);
+  // A VM with no process yet, and every page on the zero frame. If it succeeds, it destroys the
+  // guest of that name which it has `replaced`.
+  Result<std::shared_ptr<Vm>> create(const GuestSpec& spec, Vm* replaced = nullptr);
   // Gives it a process, which stays stopped until Vm::start. It releases the lock meanwhile.
   Status launch(const std::shared_ptr<Vm>& vm);
   // For a backend: takes over a guest that an earlier agent left, whose name must be free.

@@ -18,6 +18,7 @@ enum class Standing : uint32_t {
   kArriving,  // Another host's. It runs only on loan.
   kInDoubt,   // Arrived whole, with leave to commit. Only etcd can say whose it is.
   kGone,      // Deleted, or moved away. Its page table means nothing any more.
+  kSaved,     // A file may have it as it is, so it must not run until that is settled.
 };
 
 // What the agent keeps with a guest, so that its successor can carry on if it is killed.

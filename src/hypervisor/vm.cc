@@ -66,10 +66,11 @@ void Vm::end_loan(bool was_away) {
 }
 
 void Vm::quarantine() {
+  activity = Activity::kQuarantined;
+  if (is<copy_state::Saved>()) return;  // A later agent finds it in its file, and asks again.
   become(copy_state::Quarantined{.arrived = metadata_.standing == Standing::kInDoubt,
                                  .ran_ahead = metadata_.runs_ahead,
                                  .committed = metadata_.committed});
-  activity = Activity::kQuarantined;
   observer = nullptr;
   output_.redirect_now();
   execution_.set_lease(Instant{});
@@ -91,7 +92,8 @@ void Vm::set_paused(bool paused) {
 
 void Vm::pause_or_resume() {
   // A copy that is lent or gone stays stopped whoever lets go of it, an agent that exits included.
-  if (stops_ > 0 || paused() || is<copy_state::Lent, copy_state::Quarantined, copy_state::Gone>()) {
+  if (stops_ > 0 || paused() ||
+      is<copy_state::Lent, copy_state::Quarantined, copy_state::Gone, copy_state::Saved>()) {
     execution_.pause();
   } else if (started_) {
     execution_.resume();
@@ -125,10 +127,15 @@ std::string Vm::describe_activity() const {
     case Activity::kMigrating:
       return fmt::format("in migration {}", migration_of(metadata_.migration.str()));
     case Activity::kQuarantined:
+      if (saved) return "quarantined, since it has been deleted or moved after it was saved";
       return "quarantined from a migration that etcd has forgotten, or whose other host failed "
              "or has the VM (see `caravan vm revive`)";
     case Activity::kReviving:
       return "being revived";
+    case Activity::kSaving:
+      return "being saved";
+    case Activity::kResuming:
+      return "being resumed";
     case Activity::kNone:
       break;
   }

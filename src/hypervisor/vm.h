@@ -35,6 +35,23 @@ enum class Activity {
   kMigrating,
   kQuarantined,
   kReviving,
+  kSaving,
+  kResuming,
+};
+
+// What is known of a VM whose memory is in a file.
+struct SaveNote {
+  enum class Condition {
+    kSound,
+    kSpent,  // The VM may have run since.
+    kDamaged,
+  };
+
+  Condition condition = Condition::kSound;
+  std::string why;   // It has not resumed.
+  Epoch epoch;       // In which it was saved.
+  Endpoint address;  // Its next process listens there, if it can.
+  uint64_t steps = 0;
 };
 
 // This host's copy of a VM: a guest of any kind, and the host's rules for when that may run.
@@ -101,7 +118,7 @@ class Vm {
   // another.
   bool outlives_process() const { return (is_away() || awaits_process) && !mortal(); }
   bool mortal() const { return !execution_.memory_outlives_process(); }
-  bool whole() const { return alive() || outlives_process(); }
+  bool whole() const { return alive() || outlives_process() || is<copy_state::Saved>(); }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
   // It cannot touch memory, though if it was killed, it may have left a page half written.
@@ -128,6 +145,9 @@ class Vm {
   bool is_idle_resident() const { return idle() && metadata_.standing == Standing::kResident; }
   // For an operator, to follow "the VM is".
   std::string describe_activity() const;
+
+  // From the end of a save until the VM runs again. It has a process only while it is resuming.
+  std::optional<SaveNote> saved;
 
   // The guest that stands for the VM here since this one was powered off.
   std::shared_ptr<const Vm> successor;

@@ -148,6 +148,7 @@ class ApiServer::Call final : public hooks::Interceptor {
 
   const Status& verdict() const { return verdict_; }
   const Certificate* shown() const { return shown_.get(); }
+  const std::string& method() const { return method_; }
   bool is_abandoned() const { return context_.IsCancelled(); }
 
   void Intercept(hooks::InterceptorBatchMethods* batch) override {
@@ -221,11 +222,14 @@ class ApiServer::Calls final : public hooks::ServerInterceptorFactoryInterface {
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Security& security,
                                                     grpc::Service& service,
-                                                    std::set<std::string> for_viewers) {
-  auto allows = [for_viewers = std::move(for_viewers)](const Principal& who,
-                                                       const std::string& method) {
+                                                    std::set<std::string> for_viewers,
+                                                    std::set<std::string> for_own_host) {
+  auto allows = [security, for_viewers = std::move(for_viewers),
+                 for_own_host = std::move(for_own_host)](const Principal& who,
+                                                         const std::string& method) {
     return who.role == Role::kOperator ||
-           (who.role == Role::kViewer && for_viewers.contains(method));
+           (who.role == Role::kViewer && for_viewers.contains(method)) ||
+           (who == security->holder() && for_own_host.contains(method));
   };
   return start(address,
                std::make_shared<Gate>(security, std::move(allows), ApiConnections::kMostOfAKind,
@@ -288,6 +292,8 @@ Status ApiServer::admission() {
 const Certificate* ApiServer::callers_certificate() {
   return Call::current != nullptr ? Call::current->shown() : nullptr;
 }
+
+const std::string& ApiServer::method() { return Call::current->method(); }
 
 bool ApiServer::is_abandoned() { return Call::current->is_abandoned(); }
 

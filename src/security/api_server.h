@@ -26,11 +26,13 @@ class ApiServer {
   static constexpr size_t kMostViewersRequestBytes = 1 * kMiB;  // Once it is decoded.
 
   // Operators may make every call, and viewers those of `for_viewers`, such as
-  // "/caravan.api.Agent/GetHost". Each connection gets the latest credentials, and each call is
-  // checked against the latest revocations. The service must outlive the server.
+  // "/caravan.api.Agent/GetHost". The server's own host may make those of `for_own_host`. Each
+  // connection gets the latest credentials, and each call is checked against the latest
+  // revocations. The service must outlive the server.
   static Result<std::unique_ptr<ApiServer>> start(Endpoint address, const Security& security,
                                                   grpc::Service& service,
-                                                  std::set<std::string> for_viewers = {});
+                                                  std::set<std::string> for_viewers = {},
+                                                  std::set<std::string> for_own_host = {});
   // Likewise, but it admits every role, and leaves the rest to the methods. `most_unknown` limits
   // the connections that have yet to make a call, and `patience` how long they may take.
   static Result<std::unique_ptr<ApiServer>> start_for_all(
@@ -46,6 +48,7 @@ class ApiServer {
   static Status admission();
   // That of an admitted call, for as long as its method runs. Null in plain text.
   static const Certificate* callers_certificate();
+  static const std::string& method();  // Likewise.
   // Whether its caller has stopped waiting.
   static bool is_abandoned();
 

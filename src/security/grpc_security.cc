@@ -63,7 +63,8 @@ class HostVerifier final : public tls::ExternalCertificateVerifier {
     const grpc::string_ref pem = request->peer_cert();
     const Result<Principal> peer = keyring_->vet({pem.data(), pem.size()});
     *verdict = to_grpc(peer.status());
-    if (peer.ok() && *peer != expected_) {
+    const bool any_host = peer.ok() && expected_.name == kAnyHost && peer->role == expected_.role;
+    if (peer.ok() && *peer != expected_ && !any_host) {
       *verdict = to_grpc(error(Code::kPermissionDenied, "expected {}, but {} answered",
                                describe(expected_), describe(*peer)));
     }

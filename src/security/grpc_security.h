@@ -30,6 +30,9 @@ void configure_agent_server(grpc::ServerBuilder& builder);
 // connection has `handshake` to finish it.
 grpc::ChannelArguments direct_channel_arguments(Duration ping_interval, Duration handshake = 4s);
 
+// In place of a name, for a caller who knows only an address. No host can be named so.
+inline constexpr const char* kAnyHost = "*";
+
 // A channel that accepts only the certificate of `host` at the other end. Its calls and streams
 // fail with UNAVAILABLE within 5 s of the agent falling silent.
 std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const std::string& host,

@@ -6,4 +6,7 @@ namespace caravan {
 // hangs, with that template's name.
 inline constexpr const char* kDiskHangs = "caravan-disk-hangs";
 
+// A caller adds this key to its metadata if it has come to the agent without asking the registry.
+inline constexpr const char* kDirectCall = "caravan-direct";
+
 }  // namespace caravan

@@ -106,6 +106,7 @@ def test_each_call_that_changes_a_host_is_refused_to_a_viewer_and_is_an_event(cl
         call("PauseVms", 'names: "v" id: 1', "pause")
         call("UndoOrder", 'names: "v" id: 1', "undo")
         call("ResumeVms", 'names: "v"', "resume")
+        call("ResumeSaves", 'names: "v"', "resume")
         call("CheckDeletion", 'names: "v"')
         call("DeleteVms", 'names: "v"', "delete")
         call("ReviveVm", 'name: "v"', "revive", grpc.StatusCode.FAILED_PRECONDITION)

@@ -136,3 +136,18 @@ def test_a_member_runs_in_its_unit_and_keeps_the_package_from_being_removed(mach
     assert "is a member of etcd" in machine.run(REMOVE).stderr
     assert make_a_vm(machine, "v")()
     machine(f"systemctl disable --now caravan-etcd; {REMOVE}")
+
+
+def test_an_orderly_reboot_loses_no_vm_even_if_no_member_answers(machine):
+    machine(INSTALL)
+    make_a_member(machine)
+    make_a_host(machine)
+    vms = []
+    for before in ("true", "systemctl stop caravan-etcd"):
+        vms.append(make_a_vm(machine, f"v{len(vms)}"))
+        machine(before)
+        machine.reboot()
+        wait_for_agent(machine)
+        assert all(serves() for serves in vms)
+        assert [vm["state"] for vm in machine.caravan("vm list")] == ["running"] * len(vms)
+        assert machine.caravan("host show a")["state"] == "ready"

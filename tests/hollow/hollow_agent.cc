@@ -44,7 +44,7 @@ Agent::Agent(const AgentOptions& options, Host host, Folder& disk, const TlsCont
     : options_(options),
       host_(std::move(host)),
       loop_(host_, std::make_unique<Alarm>(due)),
-      parts_(host_, migrations_, loop_, disk, tls),
+      parts_(host_, migrations_, saves_, loop_, disk, tls),
       data_port_(tls) {
   data_port_.open(migrations_, parts_.exchange);
 }
@@ -123,7 +123,8 @@ void Agent::serve(const Fd& api_listener, const Fd& data_listener,
   });
   const OwnState state;
   Service service(options_, events, notices, uptime, memo, state);
-  service.open(parts_, census);
+  service.open_directly(parts_);
+  service.open(census);
   const auto server =
       ApiServer::start(options_.listen, options_.security, service, Service::calls_for_viewers());
   expect(server.status());

@@ -5,6 +5,7 @@
 
 #include "agent/daemon/data_port.h"
 #include "agent/daemon/housekeeping.h"
+#include "agent/daemon/native_save_folder.h"
 #include "agent/daemon/parts.h"
 #include "agent/daemon/service.h"
 #include "agent/templates/template_reports.h"
@@ -41,6 +42,8 @@ class Agent {
   Host host_;
   SyncLoop loop_;
   Migrations migrations_{host_, std::bind_front(&Agent::note_ending, this)};
+  NativeSaveFolder save_folder_{options_.state_dir / "saves"};
+  Saves saves_{{host_, save_folder_}, /*unattended=*/false};
   Parts parts_;
   Reconciler reconciler_{host_, loop_};
   DataPort data_port_;

@@ -19,13 +19,15 @@ target_link_libraries(simulate PRIVATE caravan::sim CLI11::CLI11)
 if(CARAVAN_SANITIZE)
   add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 500)
   add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 50 --random-planner)
+  add_test(NAME Simulation.ASaveResumesOnce COMMAND simulate --seeds 100 --saves)
 else()
   add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 12000 --all-paths)
   add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 1800 --random-planner)
+  add_test(NAME Simulation.ASaveResumesOnce COMMAND simulate --seeds 2000 --saves)
 endif()
 # Each uses every core, but need not have them to itself.
 set_tests_properties(Simulation.EveryPromiseHolds Simulation.APlannerCanCostOnlyTime
-  PROPERTIES COST 1000 TIMEOUT ${caravan_test_timeout})
+  Simulation.ASaveResumesOnce PROPERTIES COST 1000 TIMEOUT ${caravan_test_timeout})
 
 # Two runs of the program, so that nothing may hang on addresses, the real time or the other seeds.
 add_test(NAME Simulation.ASeedReplaysExactly COMMAND sh -c

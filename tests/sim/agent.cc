@@ -110,10 +110,12 @@ void Agent::live() {
   record.set_name(machine_.name());
   record.set_api_address(machine_.address().to_string());
   record.set_data_address(record.api_address());
+  host_.emplace(Host{*this, *this, *hypervisor_, registry_, Incarnation{machine_.name()}});
+  saves_.emplace(SaveSite{*host_, machine_.save_disk}, machine_.resumes_unattended).open();
   Result<Incarnation> self;
   insist([&] { return (self = registry_.register_host(record)).status(); });
 
-  host_.emplace(Host{*this, *this, *hypervisor_, registry_, *self});
+  host_->self.number = self->number;
   templates_.emplace(*host_, machine_.disk);
   migrations_.emplace(*host_);
   SyncLoop loop(*host_);
@@ -121,6 +123,8 @@ void Agent::live() {
   Reconciler reconciler(*host_, loop);
   insist([&] { return migrations_->recover(); });
   insist([&] { return reconciler.reconcile(); });
+  saves_->note_registered();
+  while (saves_->is_resuming(kAliveInterval / 2)) loop.sync().IgnoreError();
   insist([&] { return template_reports.restore(); });
   spawn("templates", [this] {
     while (true) sleep(templates_->repair_files());

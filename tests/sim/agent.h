@@ -6,6 +6,7 @@
 
 #include "agent/host/host.h"
 #include "agent/migrations/migrations.h"
+#include "agent/saves/saves.h"
 #include "agent/templates/templates.h"
 #include "hypervisor/simulated/backend.h"
 #include "sim/copy.h"
@@ -36,6 +37,7 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   Hypervisor& hypervisor() { return *hypervisor_; }
   Templates& templates() { return *templates_; }
   Migrations& migrations() { return *migrations_; }
+  Saves& saves() { return *saves_; }
 
   bool deaf_to_guests = false;  // As if the thread that listens to them were busy.
 
@@ -85,6 +87,7 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   std::optional<Host> host_;
   std::optional<Templates> templates_;
   std::optional<Migrations> migrations_;
+  std::optional<Saves> saves_;
 };
 
 }  // namespace caravan::sim

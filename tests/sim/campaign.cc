@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/fixed_string.h"
 #include "sim/random_planner.h"
+#include "sim/save_story.h"
 #include "sim/story.h"
 
 namespace caravan::sim {
@@ -114,7 +115,7 @@ struct Report {
     world.settles_within = 24h;  // It may take a minute for each page. Standstill sees to that.
   }
   make_planners_eager(seed % 3 == 0);
-  play_story(world);
+  campaign.saves ? play_save_story(world) : play_story(world);
   report.digest = world.scheduler.digest();
   report.paths = fmt::format("{}", fmt::join(world.chronicle.paths(), "\n"));
   std::_Exit(0);

@@ -25,7 +25,8 @@ struct Campaign {
   uint64_t from = 1;
   uint64_t seeds = 1;
   unsigned jobs = 1;
-  size_t most_failures = 10;    // It stops early after so many.
+  size_t most_failures = 10;  // It stops early after so many.
+  bool saves = false;
   bool random_planner = false;  // See random_planner.h.
   bool trace = false;
 };

@@ -158,6 +158,23 @@ void remove_by_force(World& world, const std::string& vm) {
   world.etcd.on_change({});
 }
 
+api::Migration save(Machine& machine, const Names& vms, bool dry_run,
+                    const SaveProgress& progress) {
+  api::Migration status;
+  status.set_state(api::Migration::UNKNOWN);
+  const SaveOrder wish{migration_id(machine.world().dice.bits()), vms, dry_run};
+  order(machine, fmt::format("save {} VMs as {}", vms.size(), wish.id), [&](Agent& agent) {
+    status = save_vms(agent.saves(), wish, progress);
+    return ok();
+  }).IgnoreError();
+  return status;
+}
+
+Status resume(Machine& machine, const std::string& vm, bool force) {
+  return order(machine, fmt::format("resume the save of {}{}", vm, force ? " by force" : ""),
+               [&](Agent& agent) { return agent.saves().resume({vm}, force).status(); });
+}
+
 Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
                       const api::MigrationOptions& options, bool drain) {
   api::StartMigrationRequest request;

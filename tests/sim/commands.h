@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/saves/saving.h"
 #include "proto/agent.pb.h"
 #include "sim/world.h"
 
@@ -36,6 +37,12 @@ Status revive(Machine& machine, const std::string& vm);
 Status discard(Machine& machine, const std::string& vm);
 // Straight from etcd, as if its owner did not answer the operator.
 void remove_by_force(World& world, const std::string& vm);
+
+// It ends as UNKNOWN if the agent dies first.
+api::Migration save(
+    Machine& machine, const Names& vms, bool dry_run = false,
+    const SaveProgress& progress = [](const api::Migration&) { return ok(); });
+Status resume(Machine& machine, const std::string& vm, bool force);
 
 // For a drain, `vms` are those that stay. It is an error if that leaves nothing to move.
 Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,

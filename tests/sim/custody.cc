@@ -125,6 +125,8 @@ void Custody::follow(Holding& holding) {
 }
 
 void Custody::end(Holding& holding) {
+  if (holding.standing == Standing::kSaved)
+    world_.oracle.lives().at(holding.copy->name()).saved_at = world_.scheduler.now();
   if (holding.whole_since && !holding.until) check_end(holding);
   drop(holding);
 }
@@ -141,6 +143,10 @@ void Custody::check_end(const Holding& holding) {
   const auto object = [&](std::string_view why) {
     world_.chronicle.violation("P3: {} ends its copy of {}, {}", host.name(), life.spec.name, why);
   };
+  if (holding.standing == Standing::kSaved) {
+    if (!host.save_disk.keeps(life.spec.name)) object("before its save is durable");
+    return;
+  }
   if (holding.move == nullptr) return object("which lives there");
   const Move& move = *holding.move;
   if (holding.copy->metadata().quarantined) world_.chronicle.reach("a word ended a quarantine");

@@ -293,6 +293,12 @@ void Deadlines::watch_host(Machine& machine) {
     return circuit.touches(machine.name()) && !circuit.severed();
   };
   if (std::ranges::any_of(world_.network.circuits(), in_use)) return;
+  // A save that is resuming excuses frames, but no migration's guests.
+  const auto resumes = [](const Vm& vm) { return vm.activity == Activity::kResuming; };
+  const auto arrives = [&](const Vm& vm) { return vm.is<copy_state::Arriving>() && !resumes(vm); };
+  if (Hypervisor& host = machine.agent().hypervisor();
+      !host.select(resumes).empty() && host.select(arrives).empty())
+    return;
   if (!world_.etcd.reliable_for(machine.name())) {
     if (count(machine, Standing::kInDoubt) > 0) {
       return world_.chronicle.reach("a destination in doubt had to wait for etcd");

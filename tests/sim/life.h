@@ -65,6 +65,9 @@ struct Life {
   Time last_free_at{};
 
   std::string revived_on;        // The host where an operator has ordered that.
+  Time saved_at{};               // When a host last ended a copy for a file.
+  bool epoch_may_lead = false;   // Its host may raise that before the registry hears of it.
+  bool may_be_saved = false;     // Its host may end it for a file, and raise its epoch.
   bool erased = false;           // It has had a record, and lost it.
   bool promised = false;         // An operator was told that it exists, and has not given it up.
   bool claimed_by_liar = false;  // In a recovery, when any host's first word counts.

@@ -5,7 +5,8 @@
 namespace caravan::sim {
 
 Machine::Machine(World& world, uint32_t number, uint32_t capacity, double clock_rate)
-    : world_(world),
+    : save_disk(world.scheduler),
+      world_(world),
       name_(fmt::format("h{}", number)),
       address_(Endpoint::parse(fmt::format("192.0.2.{}:7400", number)).value()),
       capacity_(capacity),
@@ -64,6 +65,7 @@ void Machine::kill_agent() {
 void Machine::crash() {
   end_agent();
   for (Copy& copy : copies_) world_.kill(copy);
+  save_disk.cut_power();
 }
 
 void Machine::restart() {

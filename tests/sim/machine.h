@@ -8,6 +8,7 @@
 #include "sim/agent.h"
 #include "sim/copy.h"
 #include "sim/memory_folder.h"
+#include "sim/save_disk.h"
 
 namespace caravan::sim {
 
@@ -44,6 +45,8 @@ class Machine {
   void restart();
 
   MemoryFolder disk;
+  SaveDisk save_disk;
+  bool resumes_unattended = false;
   bool starts_no_process = false;
   bool freezes_new_copies = false;  // Before they have booted.
   std::function<void()> on_unlock;  // As the agent lets go of the host's lock.

@@ -17,6 +17,9 @@ int main(int argc, char** argv) {
   // because it leaves the real planner untested. Turn it on after changing the protocol. See
   // journal/range.md.
   app.add_flag("--random-planner", campaign.random_planner, "Every planner answers at random");
+  // This tries saves in place of migrations. It is off because a seed tells one story. Turn it on
+  // after changing agent/saves. See journal/saves.md.
+  app.add_flag("--saves", campaign.saves, "A host saves and resumes its VMs");
   // This explains a failure; the gain was not measured. It is off because it prints a great deal.
   // Turn it on for one seed. See journal/simulation.md.
   app.add_flag("--trace", campaign.trace, "Tell all that happens");
@@ -40,7 +43,9 @@ int main(int argc, char** argv) {
              findings.digest);
   if (!findings.failures.empty()) {
     fmt::print("To replay one: {} --trace{} --from {}\n", argv[0],
-               campaign.random_planner ? " --random-planner" : "",
+               campaign.saves            ? " --saves"
+               : campaign.random_planner ? " --random-planner"
+                                         : "",
                findings.failures.begin()->first);
   }
   return passed ? 0 : 1;

@@ -104,8 +104,9 @@ void Oracle::compare_memory(const Life& life, const Copy& copy) {
 void Oracle::check_owner(const Life& life) {
   const Copy* const copy = life.copy_that_is(Standing::kResident);
   if (copy == nullptr || !life.promised || world_.etcd.restored()) return;
+  const uint64_t epoch = raw(copy->metadata().epoch);
   if (!life.record || life.record->host() != copy->machine().name() ||
-      life.record->epoch() != raw(copy->metadata().epoch)) {
+      life.record->epoch() > epoch || (life.record->epoch() < epoch && !life.epoch_may_lead)) {
     world_.chronicle.violation("P3: {} lives on {} in epoch {}, but etcd says: {}", copy->name(),
                                copy->machine().name(), raw(copy->metadata().epoch),
                                life.record ? life.record->ShortDebugString() : "nothing");
@@ -145,6 +146,10 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& name = life.record->name();
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
+  if (life.may_be_saved && life.copies.back()->machine().name() == owner &&
+      (life.move == nullptr || life.move->ending))
+    return chronicle.reach(
+        "a save was used up");  // `check_owner` objects to a guest in the old epoch.
   if (life.revived_on == owner)
     return chronicle.reach(owner == life.move->source->name()
                                ? "an operator revived a copy on a source"

@@ -15,6 +15,7 @@
 #include "agent/daemon/memo_file.h"
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
+#include "agent/daemon/native_save_folder.h"
 #include "agent/daemon/parts.h"
 #include "agent/daemon/port_ledger.h"
 #include "agent/daemon/ports.h"
@@ -22,6 +23,7 @@
 #include "agent/daemon/uptime.h"
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/settlement.h"
+#include "agent/saves/saving.h"
 #include "agent/vms/reconciler.h"
 #include "agent/vms/unmade_vms.h"
 #include "base/process.h"
@@ -68,15 +70,32 @@ void make_room_for_descriptors() {
 sigset_t set_up_process(const std::string& name) {
   allow_all_descriptors();
   make_room_for_descriptors();
-  const sigset_t endings = hold_endings_of_service();
+  sigset_t endings = hold_endings_of_service();
+  ::sigaddset(&endings, SIGPWR);
+  ::pthread_sigmask(SIG_BLOCK, &endings, nullptr);
   start_logging(name);
   return endings;
 }
 
+bool heard_of_shutdown = false;  // Only the main thread uses it.
+
 // Returns whether to go on.
 bool pause_unless_ended(const sigset_t& endings, Duration time) {
   const timespec pause{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-  return ::sigtimedwait(&endings, nullptr, &pause) < 0;
+  const int signal = ::sigtimedwait(&endings, nullptr, &pause);
+  heard_of_shutdown |= signal == SIGPWR;
+  return signal < 0;
+}
+
+// Once the agent has been told to end.
+bool host_goes_down(const sigset_t& endings) {
+  while (!pause_unless_ended(endings, 0s)) continue;  // SIGTERM overtakes SIGPWR.
+  return heard_of_shutdown;
+}
+
+std::filesystem::path save_folder_of(const AgentOptions& options) {
+  return (options.save_dir.empty() ? options.state_dir : options.save_dir) /
+         (options.name + ".saves");
 }
 
 // Repeats `attempt` while etcd cannot be reached, unless the agent is told to end.
@@ -105,16 +124,20 @@ Status outlast_predecessor(const AgentOptions& options, const sigset_t& endings)
   });
 }
 
-// The state folder's badge counts only if it finds something. Otherwise this waits for etcd's.
+// The state folder's badge counts only if it finds something. Otherwise this waits for etcd's,
+// unless the host `has_saves`, which it may have to resume without etcd.
 Result<Orphans> find_inheritance(const AgentOptions& options, HostRegistry& registry,
-                                 const sigset_t& endings) {
+                                 bool has_saves, const sigset_t& endings) {
   if (const std::optional<std::string> remembered = remembered_badge(options)) {
     ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*remembered, search_for(options, endings)));
     if (orphans.arena) return orphans;
   }
   Result<std::string> badge;
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
-    return (badge = recorded_badge(registry, options, search_for(options, endings))).status();
+    badge = recorded_badge(registry, options, search_for(options, endings));
+    if (has_saves && absl::IsUnavailable(badge.status()))
+      badge = badge_of_guests(options, search_for(options, endings));
+    return badge.status();
   }));
   const Search search = search_for(options, endings);
   ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*badge, search));
@@ -183,6 +206,7 @@ Residents residents_of(HostLock& lock, Hypervisor& hypervisor) {
   const Locked locked(lock);
   Residents residents;
   for (const auto& [name, vm] : hypervisor.vms()) {
+    if (vm->saved) continue;  // A file may have been copied.
     const Metadata& metadata = vm->metadata();
     const bool own =
         metadata.standing == Standing::kResident || metadata.standing == Standing::kLent;
@@ -267,47 +291,76 @@ void take_no_more_vms(Host& host) {
   }
 }
 
-[[noreturn]] void live(Host& host, Migrations& migrations, SyncLoop& loop, EventLog& events,
-                       const Uptime& uptime, const sigset_t& endings) {
+// The neighbours may share its battery, so it saves the VMs, and does not move them.
+void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
+  if (!host_goes_down(endings)) return;
+  spdlog::info("the host is going down, so its VMs are saved");
+  take_no_more_vms(parts.host);
+  parts.migrations.cancel_all(fmt::format("host {} is going down", parts.host.name()));
+  save_all_that_can_be(parts.saves);
+}
+
+[[noreturn]] void live(Parts& parts, SyncLoop& loop, EventLog& events, const Uptime& uptime,
+                       const sigset_t& endings) {
+  Host& host = parts.host;
+  Migrations& migrations = parts.migrations;
   {
     const Thread syncing(host.platform, "sync", [&] {
       if (const Status ended = loop.run(); !ended.ok()) give_up_name(host, ended);
     });
     while (pause_unless_ended(endings, 1h)) continue;
     take_no_more_vms(host);
-    while (!every_vm_has_a_process(host)) host.platform.sleep(kAliveInterval);
+    save_vms_if_host_goes_down(parts, endings);
+    while (!heard_of_shutdown && !every_vm_has_a_process(host)) host.platform.sleep(kAliveInterval);
     for (Part* const part : host.all_parts()) part->wind_up();
     loop.stop();
   }
-  spdlog::info("stopping; the VMs run on");
+  spdlog::info(heard_of_shutdown ? "stopping" : "stopping; the VMs run on");
   const BackgroundCall<bool> noted(host.platform, [&] {  // The disk may hang.
     uptime.note_stopped();
     return true;
   });
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
   std::ignore = noted.result(1s);
-  events.note({"agent-stopped", "its VMs run on"});
+  events.note({"agent-stopped", heard_of_shutdown ? "its host is going down" : "its VMs run on"});
   events.flush();
   host.registry.sign_off().IgnoreError();
   const Locked locked(host.lock);
   host.lock.wait_until(
       [&]() REQUIRES(host_lock) {
         migrations.finish_takeovers();
-        return host.hypervisor.select(lacks_a_process).empty();
+        return heard_of_shutdown || host.hypervisor.select(lacks_a_process).empty();
       },
       Duration::max());
   quit(ok());
 }
 
-// Settles what the last agent left, and only then takes commands and migrations.
+// Joins the fleet, settles what the last agent left, and only then takes commands and migrations.
+// Until then it serves its residents, and can save and resume them.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Migrations& migrations,
                         Cached<api::Census>& census, Ports& ports, GuestPorts& guest_ports,
                         Orphans& orphans, EventLog& events, NoticeReader& notices,
-                        const Uptime& uptime, const sigset_t& endings) {
-  events.note({"agent-started", "version " CARAVAN_VERSION});
+                        const Uptime& uptime, const sigset_t& endings,
+                        const std::function<Result<Incarnation>()>& join) {
+  NativeSaveFolder save_folder(save_folder_of(options));
+  Saves saves({host, save_folder, [&](const Deed& deed) { events.note(deed); },
+               std::bind_front(&GuestPorts::lease, &guest_ports)},
+              options.resume_unattended);
+  saves.open();
   SyncLoop loop(host);
   NativeFolder template_folder(options.state_dir / "templates");
-  Parts parts(host, migrations, loop, template_folder, ports.tls());
+  Parts parts(host, migrations, saves, loop, template_folder, ports.tls());
+  ports.open_directly(parts);
+  const auto end_early = [&](const Status& why) {
+    save_vms_if_host_goes_down(parts, endings);
+    quit(why);
+  };
+
+  const Result<Incarnation> self = join();
+  if (absl::IsAlreadyExists(self.status())) give_up_name(host, self.status());
+  if (!self.ok()) end_early(self.status());
+  host.self.number = self->number;
+  events.note({"agent-started", "version " CARAVAN_VERSION});
   const Templates& templates = parts.templates;
   Reconciler reconciler(host, loop, [&](const std::string& what) {
     events.note({"vm-lost", what});
@@ -319,7 +372,7 @@ void take_no_more_vms(Host& host) {
       ports.state().note_registry(!absl::IsUnavailable(taken));
       return taken;
     });
-    if (!status.ok()) quit(status);
+    if (!status.ok()) end_early(status);
   };
   const auto hear = [&](const calls::Notices& heard) {
     notices.hear(heard);
@@ -343,6 +396,12 @@ void take_no_more_vms(Host& host) {
   // Nobody adopts the addresses that an earlier agent left redirecting.
   PortLedger port_ledger(options, host.registry, kRedirectFor + GuestPorts::kCooldown);
   guest_ports.open(std::bind_front(&PortLedger::hold, &port_ledger));
+  // Saves have their templates' frames, so they need not wait for those, nor share the disk.
+  saves.note_registered();
+  while (saves.is_resuming(kAliveInterval / 2)) {
+    if (!pause_unless_ended(endings, 0s)) end_early(ok());
+    loop.sync().IgnoreError();
+  }
   // No running guest waits for these.
   for (Part* const part : host.all_parts()) catch_up([&] { return part->recover(); });
 
@@ -367,7 +426,7 @@ void take_no_more_vms(Host& host) {
     guest_ports.doubt_ledger();
   }});
   loop.hasten();  // For the first figures.
-  live(host, migrations, loop, events, uptime, endings);
+  live(parts, loop, events, uptime, endings);
 }
 
 }  // namespace
@@ -388,7 +447,9 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(outlast_predecessor(options, endings));
   RETURN_IF_ERROR(ports.listen());
 
-  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
+  NativeSaveFolder save_folder(save_folder_of(options));
+  const bool has_saves = Saves::any_in(save_folder);
+  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, has_saves, endings));
   orphans.claim.set_address(mark_of_address(options));
   StateFolder state_folder(options, orphans.claim);
   RETURN_IF_ERROR(state_folder.take(search_for(options, endings), !orphans.guests.empty()));
@@ -399,6 +460,8 @@ Status run_agent(const AgentOptions& options) {
   Result<Incarnation> self;
   if (orphans.guests.empty()) {
     ASSIGN_OR_RETURN(orphans.arena_lock, lock_arena(store->arena()));
+  }
+  if (orphans.guests.empty() && !has_saves) {
     ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, {}, endings));
   }
 
@@ -440,13 +503,12 @@ Status run_agent(const AgentOptions& options) {
   ports.monitor().watch(host, migrations, census);
 
   // The residents are served and counted from here on. All else waits for etcd.
-  if (!self.ok())
-    self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
-  if (absl::IsAlreadyExists(self.status())) give_up_name(host, self.status());
-  if (!self.ok()) quit(self.status());
-  host.self.number = self->number;
+  const auto join = [&] {
+    if (self.ok()) return self;
+    return join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
+  };
   serve(options, host, migrations, census, ports, guest_ports, orphans, events, notices, uptime,
-        endings);
+        endings, join);
 }
 
 }  // namespace caravan

@@ -21,6 +21,8 @@ struct AgentOptions {
   std::optional<Endpoint> migration_listen;  // Port 0 is the usual one; see ports.h.
   PortRange guest_ports{16384, 32767};       // Just below those that Linux chooses from.
   std::filesystem::path state_dir;
+  std::filesystem::path save_dir;  // Empty is the state folder.
+  bool resume_unattended = false;
   std::map<std::string, std::string> labels;
   std::optional<Endpoint> http;
   std::string etcd_urls;
@@ -34,7 +36,8 @@ struct AgentOptions {
 // Runs a host's agent, and returns only if it cannot start. Call it before any thread exists.
 //
 // On SIGTERM or SIGINT it cancels its migrations and ends the process. Its guests run on, for the
-// next agent to adopt, exactly as if it had crashed.
+// next agent to adopt, exactly as if it had crashed. SIGPWR says that the host is going down, so it
+// first saves them.
 Status run_agent(const AgentOptions& options);
 
 }  // namespace caravan

@@ -11,6 +11,18 @@
 namespace caravan {
 namespace {
 
+void describe_save(const SaveNote& note, api::Vm& description) {
+  using enum SaveNote::Condition;
+  description.set_state(note.condition == kSound   ? api::Vm::SAVED
+                        : note.condition == kSpent ? api::Vm::UNKNOWN
+                                                   : api::Vm::LOST);
+  description.set_note(note.why);
+  description.set_address(note.address.to_string());
+  description.set_steps(note.steps);
+  description.clear_pid();
+  description.set_has_save(true);
+}
+
 api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) REQUIRES(host_lock) {
   api::Vm description;
   description.set_name(vm.name());
@@ -26,6 +38,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
     description.set_state(api::Vm::UNKNOWN);
     description.set_note("its memory is whole, and it waits for a process; see its agent's log");
   }
+  if (vm.saved) describe_save(*vm.saved, description);
   if (is_quarantined(vm) || vm.activity == Activity::kReviving) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.describe_activity());
@@ -99,7 +112,7 @@ api::Host describe_host(const Host& host) {
   const auto count = [&](Standing standing) REQUIRES(host_lock) {
     return host.hypervisor
         .select([&](const Vm& vm) REQUIRES(host_lock) {
-          return vm.metadata().standing == standing && !is_quarantined(vm);
+          return vm.metadata().standing == standing && !is_quarantined(vm) && !vm.saved;
         })
         .size();
   };
@@ -108,8 +121,10 @@ api::Host describe_host(const Host& host) {
   description.set_vms(host.hypervisor.vms().size() - description.vms_arriving());
   for (const auto& vm : host.hypervisor.select(is_quarantined))
     description.add_vms_set_aside(vm->name());
-  for (const auto& [name, vm] : host.hypervisor.vms())
-    description.set_vm_pages(description.vm_pages() + vm->memory().pages());
+  for (const auto& [name, vm] : host.hypervisor.vms()) {
+    if (!vm->is<copy_state::Saved>())
+      description.set_vm_pages(description.vm_pages() + vm->memory().pages());
+  }
   description.set_pid(::getpid());
   return description;
 }

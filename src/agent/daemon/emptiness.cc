@@ -5,7 +5,7 @@
 namespace caravan {
 
 // What is on its way in is looked for before the VMs, so that it cannot arrive between the looks.
-api::Emptiness check_empty(Host& host, const Migrations& migrations) {
+api::Emptiness check_empty(Host& host, const Migrations& migrations, const Saves* saves) {
   api::Emptiness answer;
   for (Part* const part : host.all_parts()) part->add_kept(answer);
   const Migrations::History history = migrations.history();
@@ -14,12 +14,18 @@ api::Emptiness check_empty(Host& host, const Migrations& migrations) {
       answer.add_inbound_migrations(migration.id());
   }
   const Locked locked(host.lock);
+  std::vector<std::string> saved;
   for (const auto& [name, vm] : host.hypervisor.vms()) {
-    if (host.owned(name).ok() || vm->metadata().standing == Standing::kCreating)
+    if (saves != nullptr && saves->is_safe(*vm)) {
+      if (vm->idle() && (!vm->saved || vm->saved->condition == SaveNote::Condition::kSound))
+        saved.push_back(name);
+    } else if (host.owned(name).ok() || vm->metadata().standing == Standing::kCreating) {
       answer.add_vms(name);
+    }
   }
   answer.set_empty(answer.ByteSizeLong() == 0);  // So far it has only what is kept.
   answer.set_host(host.name());
+  answer.mutable_saved_vms()->Add(saved.begin(), saved.end());
   return answer;
 }
 

@@ -37,7 +37,9 @@ void RosterKeeper::update(Host& host, const Migrations& migrations) {
   std::string essence;
   api::VmList all = describe_vms(host, migrations, {});
   for (api::Vm& vm : *all.mutable_vms()) {
-    if (vm.state() != api::Vm::RUNNING && vm.state() != api::Vm::PAUSED) continue;
+    if (vm.state() != api::Vm::RUNNING && vm.state() != api::Vm::PAUSED &&
+        vm.state() != api::Vm::SAVED)
+      continue;
     vm.clear_host();
     *roster.add_vms() = vm;
     if (vm.state() == api::Vm::RUNNING) vm.clear_steps();

@@ -31,7 +31,7 @@ void add_memory(Scrape& scrape, const api::Host& host, const api::Census& census
 
 void add_vms(Scrape& scrape, const api::Host& host, const api::VmList& list) {
   for (const auto state :
-       {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING, api::Vm::UNKNOWN}) {
+       {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING, api::Vm::UNKNOWN, api::Vm::SAVED}) {
     scrape.gauge("vms", "VMs on this host.", std::ranges::count(list.vms(), state, &api::Vm::state),
                  {{"state", state == api::Vm::UNKNOWN ? "stopped" : enum_name(state)}});
   }

@@ -23,6 +23,8 @@ constexpr uint64_t kSliceBytes = 4 << 20;
 // away.
 fs::path notes_of_removals(const fs::path& folder) { return folder.string() + ".removed"; }
 
+}  // namespace
+
 Result<std::vector<std::string>> files_in(const fs::path& folder) {
   std::vector<std::string> files;
   std::error_code failure;
@@ -41,7 +43,16 @@ Status sync_folder(const fs::path& path) {
   return ::fsync(folder.get()) == 0 ? ok() : os_error("cannot sync {}", path.string());
 }
 
-}  // namespace
+Status make_durable_folder(const fs::path& path, const std::function<void()>& on_step) {
+  if (const Status made = make_folder(path); !made.ok()) return {Code::kInternal, made.message()};
+  // Any of those above it may be new. One that is not ours to open is not.
+  for (fs::path above = path; above.has_relative_path(); on_step()) {
+    above = above.parent_path();
+    if (::access(above.c_str(), R_OK | W_OK) != 0) break;
+    RETURN_IF_ERROR(sync_folder(above));
+  }
+  return ok();
+}
 
 // Times each system call of a piece of work on a file.
 class NativeFolder::Call {
@@ -82,18 +93,6 @@ std::vector<std::string> NativeFolder::hung() const {
     if (Clock::now() > due) files.push_back(call->file());
   }
   return files;
-}
-
-Status NativeFolder::make_durably(Call& call) const {
-  if (const Status made = make_folder(path_); !made.ok()) return {Code::kInternal, made.message()};
-  // Any of those above it may be new. One that is not ours to open is not.
-  for (fs::path above = path_; above.has_relative_path();) {
-    above = above.parent_path();
-    if (::access(above.c_str(), R_OK | W_OK) != 0) break;
-    RETURN_IF_ERROR(sync_folder(above));
-    call.next_step();
-  }
-  return ok();
 }
 
 Status NativeFolder::write_and_sync(const fs::path& path, uint64_t size,
@@ -184,7 +183,7 @@ Status NativeFolder::uncache(const std::string& file) {
 Status NativeFolder::write(const std::string& file, uint64_t size,
                            std::span<const Extent> extents) {
   Call call(*this, file);
-  RETURN_IF_ERROR(make_durably(call));
+  RETURN_IF_ERROR(make_durable_folder(path_, [&] { call.next_step(); }));
   RETURN_IF_ERROR(lock_.hold());
   const std::string draft = file + kDraft;
   Status written = write_and_sync(path_ / draft, size, extents, call);

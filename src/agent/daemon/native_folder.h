@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include <map>
 #include "agent/daemon/path_lock.h"
@@ -9,6 +10,12 @@
 #include "base/mutex.h"
 
 namespace caravan {
+
+// NOT_FOUND if there is no such folder.
+Result<std::vector<std::string>> files_in(const std::filesystem::path& folder);
+Status sync_folder(const std::filesystem::path& path);
+Status make_durable_folder(
+    const std::filesystem::path& path, const std::function<void()>& on_step = [] {});
 
 // A folder of the file system. It is made when the first file is written, so an agent can start
 // where it cannot write. While another agent has it, everything fails.
@@ -32,7 +39,6 @@ class NativeFolder final : public Folder {
  private:
   class Call;
 
-  Status make_durably(Call& call) const;
   static Status write_and_sync(const std::filesystem::path& path, uint64_t size,
                                std::span<const Extent> extents, Call& call);
 

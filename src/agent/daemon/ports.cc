@@ -33,8 +33,9 @@ Status Ports::listen() {
 
 Status Ports::listen_for_api() {
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  ASSIGN_OR_RETURN(api_, ApiServer::start(options_.listen, options_.security, service_,
-                                          Service::calls_for_viewers()));
+  ASSIGN_OR_RETURN(api_,
+                   ApiServer::start(options_.listen, options_.security, service_,
+                                    Service::calls_for_viewers(), Service::calls_for_own_host()));
   return ok();
 }
 
@@ -54,7 +55,7 @@ void Ports::open_for(Rivals& rivals) {
 void Ports::open(Parts& parts, Cached<api::Census>& census) {
   data_port_->open(parts.migrations, parts.exchange);
   monitor_.open();
-  service_.open(parts, census);
+  service_.open(census);
 }
 
 }  // namespace caravan

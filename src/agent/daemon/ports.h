@@ -33,6 +33,7 @@ class Ports {
   Status listen();
   // From here on, it and these must last as long as the process.
   void open_for(Rivals& rivals);  // This comes first.
+  void open_directly(Parts& parts) { service_.open_directly(parts); }
   void open(Parts& parts, Cached<api::Census>& census);
 
   Endpoint api_address() const { return api_->address(); }

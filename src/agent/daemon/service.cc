@@ -79,12 +79,24 @@ std::set<std::string> Service::calls_for_viewers() {
   return calls;
 }
 
-void Service::open(Parts& parts, Cached<api::Census>& census) {
+std::set<std::string> Service::calls_for_own_host() {
+  std::set<std::string> calls;
+  for (const char* const name : {"GetHost", "ListVms", "ResumeSaves", "CheckEmpty"})
+    calls.insert(fmt::format("/{}/{}", api::Agent::service_full_name(), name));
+  return calls;
+}
+
+void Service::open_directly(Parts& parts) {
   parts_ = &parts;
   host_ = &parts.host;
   templates_ = &parts.templates;
   exchange_ = &parts.exchange;
   migrations_ = &parts.migrations;
+  open_directly_at_ =
+      Clock::now() + 2s;  // By then a registry that answers has said who is revoked.
+}
+
+void Service::open(Cached<api::Census>& census) {
   census_ = &census;
   open_ = true;
 }
@@ -100,7 +112,10 @@ grpc::Status Service::serve_even_late(const Context* context,
                                       const std::function<Status()>& call) const {
   if (const Status admitted = ApiServer::admission(); !admitted.ok()) return to_grpc(admitted);
   constexpr Duration kPatience = 10s;
+  const bool direct = context != nullptr && context->client_metadata().count(kDirectCall) > 0 &&
+                      calls_for_own_host().contains(ApiServer::method());
   for (const Instant began = Clock::now(); !open_;) {
+    if (direct && Clock::now() >= open_directly_at_.load()) break;
     if (context->IsCancelled()) return grpc::Status::CANCELLED;
     if (Clock::now() - began > kPatience)
       return {grpc::UNAVAILABLE, "the agent has yet to start, and may lack etcd: see its log"};
@@ -227,8 +242,9 @@ grpc::Status Service::CheckEmpty(Context* context, const api::EmptinessCheck* re
   return serve(context, reply, [&]() -> Result<api::Emptiness> {
     if (const Status alone = host_->check_alone(); !alone.ok())
       return Status(Code::kFailedPrecondition, alone.message());
-    api::Emptiness answer =
-        record_repairs(context, [&] { return check_empty(*host_, *migrations_); });
+    api::Emptiness answer = record_repairs(context, [&] {
+      return check_empty(*host_, *migrations_, request->keeps_disk() ? &parts_->saves : nullptr);
+    });
     if (answer.empty() && request->needs_cordon()) RETURN_IF_ERROR(check_lasting_cordon(*host_));
     return answer;
   });
@@ -372,6 +388,21 @@ grpc::Status Service::ResumeVms(Context* context, const api::VmOrder* request, a
                        return describe_vms(*host_, *migrations_, names_in(*request));
                      });
   return record(context, {"resume", listed(request->names())}, outcome);
+}
+
+grpc::Status Service::ResumeSaves(Context* context, const api::SaveResumption* request,
+                                  api::VmList* reply) {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
+    ASSIGN_OR_RETURN(
+        const std::vector<std::string> resumed,
+        parts_->saves.resume({request->names().begin(), request->names().end()}, request->force()));
+    api::Names names;
+    *names.mutable_names() = request->names();
+    names.mutable_names()->Add(resumed.begin(), resumed.end());
+    return describe_vms(*host_, *migrations_, names);
+  });
+  const std::string how = request->force() ? ", by force" : "";
+  return record(context, {"resume", "the save of " + listed(request->names()) + how}, outcome);
 }
 
 grpc::Status Service::UndoOrder(Context* context, const api::VmOrder* request, api::Empty*) {

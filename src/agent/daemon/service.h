@@ -35,9 +35,13 @@ class Service final : public api::Agent::Service {
 
   // Those that change nothing, and show nothing of a VM's memory.
   static std::set<std::string> calls_for_viewers();
+  // Those by which a host that is cut off saves and resumes its VMs.
+  static std::set<std::string> calls_for_own_host();
 
   // The port is bound early, to learn its number. Calls wait until the agent has caught up.
-  void open(Parts& parts, Cached<api::Census>& census);
+  void open(Cached<api::Census>& census);
+  // This comes first. A caller who has come by `--agent` need not wait for a registry that is away.
+  void open_directly(Parts& parts);
 
  private:
   using Context = grpc::ServerContext;
@@ -62,6 +66,7 @@ class Service final : public api::Agent::Service {
   grpc::Status GetWorkload(Context*, const api::Name*, api::Workload*) override;
   grpc::Status PauseVms(Context*, const api::VmOrder*, api::VmList*) override;
   grpc::Status ResumeVms(Context*, const api::VmOrder*, api::VmList*) override;
+  grpc::Status ResumeSaves(Context*, const api::SaveResumption*, api::VmList*) override;
   grpc::Status UndoOrder(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status CheckDeletion(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DeleteVms(Context*, const api::VmOrder*, api::Empty*) override;
@@ -119,6 +124,7 @@ class Service final : public api::Agent::Service {
   Migrations* migrations_ = nullptr;
   Cached<api::Census>* census_ = nullptr;
   std::atomic<bool> open_ = false;
+  std::atomic<Instant> open_directly_at_ = kNever;
   Mutex recounting_;  // Taken before the host's lock.
 };
 

@@ -1,3 +1,3 @@
-caravan_library(host FOLDERS ../migrations ../templates ../vms
+caravan_library(host FOLDERS ../migrations ../saves ../templates ../vms
   USES caravan::migration caravan::transport caravan::registry caravan::json caravan::agent_proto
-       caravan::sha256 spdlog::spdlog)
+       caravan::save caravan::sha256 spdlog::spdlog)

@@ -44,6 +44,8 @@ Result<std::shared_ptr<Vm>> Host::owned(const std::string& vm) const {
 
 Result<std::shared_ptr<Vm>> Host::idle(const std::string& vm) const {
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> found, owned(vm));
+  if (found->idle() && found->saved)
+    return error(Code::kFailedPrecondition, "VM {0} is saved; see `caravan vm resume {0}`", vm);
   if (found->idle()) return found;
   return error(Code::kFailedPrecondition, "VM {} is {}; try again when that is over", vm,
                found->describe_activity());

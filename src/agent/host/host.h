@@ -70,7 +70,7 @@ struct Host {
 
   // One that this host owns and that has not died, whether or not it is busy.
   Result<std::shared_ptr<Vm>> owned(const std::string& vm) const REQUIRES(host_lock);
-  // The same, but FAILED_PRECONDITION if it is busy.
+  // The same, but FAILED_PRECONDITION if it is busy or saved.
   Result<std::shared_ptr<Vm>> idle(const std::string& vm) const REQUIRES(host_lock);
   records::Vm record_of(const Vm& vm) const;
   // `what` needs so many frames, if that is known, and gives back those that it has `taken`.

@@ -47,7 +47,7 @@ struct Revival {
     vm->activity = recorded ? Activity::kNone : Activity::kQuarantined;
     if (!recorded) return;
     vm->metadata().epoch = Epoch{record.epoch()};
-    vm->take_residence();
+    if (!vm->saved) vm->take_residence();
     vm->metadata().migration = "";
   }
 

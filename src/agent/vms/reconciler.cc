@@ -25,7 +25,8 @@ bool is_setting_out(const Vm& vm) {
 Copy::State state_of(const Vm& vm) REQUIRES(host_lock) {
   if (is_quarantined(vm)) return Copy::STOPPED;
   if (is_setting_out(vm)) return Copy::LEAVING;
-  const bool own = vm.is<copy_state::Resident>() && vm.activity != Activity::kMigrating;
+  const bool own =
+      vm.is<copy_state::Resident, copy_state::Saved>() && vm.activity != Activity::kMigrating;
   return own ? Copy::RESIDENT : Copy::BUSY;
 }
 
@@ -34,6 +35,7 @@ Copy copy_of(const Host& host, const Vm& vm) REQUIRES(host_lock) {
   *copy.mutable_vm() = host.record_of(vm);
   copy.set_state(state_of(vm));
   copy.set_migration(vm.metadata().migration.str());
+  copy.set_saved(vm.saved.has_value());
   return copy;
 }
 
@@ -68,7 +70,8 @@ bool carry_out(Host& host, const Verdict& verdict) REQUIRES(host_lock) {
 }  // namespace
 
 bool runs_as_own(const Vm& vm) {
-  return vm.whole() && (state_of(vm) == Copy::RESIDENT || state_of(vm) == Copy::LEAVING);
+  return vm.whole() && !vm.saved &&
+         (state_of(vm) == Copy::RESIDENT || state_of(vm) == Copy::LEAVING);
 }
 
 std::shared_ptr<Vm> find_copy(const Hypervisor& hypervisor, const records::Vm& copy) {
@@ -83,7 +86,7 @@ bool stop_copy(Vm& vm, const std::string& because) {
     vm.observer->give_up(fmt::format("VM {} must not move, because {}", vm.name(), because));
     return false;
   }
-  if (!vm.idle() || !vm.whole() || !vm.is<copy_state::Resident>()) return false;
+  if (!vm.idle() || !vm.whole() || !vm.is<copy_state::Resident, copy_state::Saved>()) return false;
   vm.quarantine();
   spdlog::warn(
       "VM {0} is stopped and put in quarantine, because {1}; see `caravan vm show {0}`, and then "

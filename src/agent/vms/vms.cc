@@ -76,12 +76,17 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
       if (order.if_present()) continue;
       return alive.status();
     }
-    const records::Vm record = alive.ok() ? host.record_of(**alive) : *recorded;
+    records::Vm record = alive.ok() ? host.record_of(**alive) : *recorded;
+    // A save that has been used up is behind its record.
+    if (alive.ok() && (*alive)->saved && recorded != owned.end() && recorded->uid() == record.uid())
+      record = *recorded;
     if (!is_meant(order, name, record.uid())) {
       if (order.if_present()) continue;
       return namesake(host, name);
     }
-    if (alive.ok()) {
+    if (alive.ok() && (*alive)->saved && (*alive)->idle()) {
+      doomed.vms.push_back(*alive);
+    } else if (alive.ok()) {
       ASSIGN_OR_RETURN(doomed.vms.emplace_back(), host.idle(name));
     }
     doomed.records.push_back(record);
@@ -255,7 +260,7 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
     if (vm->metadata().standing == Standing::kGone)
       return error(Code::kAborted, "the page map is incomplete: VM {} has left {}", name,
                    host.name());
-    if (vm->observer != nullptr && !in_dry_run(*vm)) return host.idle(name).status();
+    if (vm->saved || (vm->observer != nullptr && !in_dry_run(*vm))) return host.idle(name).status();
     std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().ram_pages() - next));
     for (uint64_t& number : numbers)
       number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));

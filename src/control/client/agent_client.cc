@@ -142,12 +142,15 @@ grpc::Status AgentClient::send(const Call& call, Duration limit) const {
   const auto deadline = std::chrono::system_clock::now() + limit;
   return call_in_order([&](grpc::ClientContext& context) {
     context.set_deadline(deadline);
+    if (direct_) context.AddMetadata(kDirectCall, "1");
     const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
     return call(context);
   });
 }
 
-Status AgentClient::ask(const Call& call) const { return explain(send(call, kAnswerTimeout)); }
+Status AgentClient::ask(const Call& call) const {
+  return explain(send(call, direct_ ? 3 * kAnswerTimeout : kAnswerTimeout));
+}
 
 AgentClient AgentClient::within(Duration limit) const {
   AgentClient hasty = *this;
@@ -159,6 +162,12 @@ AgentClient AgentClient::until(std::stop_token stop) const {
   AgentClient stoppable = *this;
   stoppable.stop_ = std::move(stop);
   return stoppable;
+}
+
+AgentClient AgentClient::directly() const {
+  AgentClient direct = *this;
+  direct.direct_ = true;
+  return direct;
 }
 
 Status AgentClient::connect() const {
@@ -295,10 +304,12 @@ Result<api::HostCheck> AgentClient::check_host() const {
   return work(&Stub::CheckHost, {}, allowance_for(kWalkBytes));
 }
 
-Result<api::Emptiness> AgentClient::check_empty() const {
+Result<api::Emptiness> AgentClient::check_empty(bool keeps_disk) const {
+  api::EmptinessCheck request;
+  request.set_keeps_disk(keeps_disk);
   ASSIGN_OR_RETURN(const api::Host host, get_host());
   ASSIGN_OR_RETURN(api::Emptiness answer,
-                   work(&Stub::CheckEmpty, {}, allowance_to_check(host.templates())));
+                   work(&Stub::CheckEmpty, request, allowance_to_check(host.templates())));
   if (answer.host() == host_) return answer;
   return error(Code::kUnavailable, "host {} answers at the address of {}", answer.host(), host_);
 }
@@ -428,6 +439,14 @@ Result<AgentClient::Vms> AgentClient::set_paused(const Names& names, bool paused
     if (uid != 0) (*request.mutable_uids())[name] = uid;
   }
   return to_vms(paused ? order(&Stub::PauseVms, request) : order(&Stub::ResumeVms, request));
+}
+
+Result<AgentClient::Vms> AgentClient::resume_saves(const Names& names, bool force) const {
+  api::SaveResumption request;
+  request.mutable_names()->Assign(names.begin(), names.end());
+  request.set_force(force);
+  ASSIGN_OR_RETURN(const api::Host host, get_host());
+  return to_vms(order(&Stub::ResumeSaves, request, allowance_for(host.memory_cap_bytes())));
 }
 
 Status AgentClient::undo_order(const Names& names, uint64_t id) const {

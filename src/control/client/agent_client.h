@@ -52,6 +52,8 @@ class AgentClient {
   AgentClient within(Duration limit) const;
   // The same agent, whose calls are cancelled at `stop`.
   AgentClient until(std::stop_token stop) const;
+  // The same agent, which is to answer what it can although it has not reached the registry.
+  AgentClient directly() const;
 
   // Questions.
   Result<api::Host> get_host() const;
@@ -66,7 +68,7 @@ class AgentClient {
   // Work.
   Result<api::Census> get_census() const;
   Result<api::HostCheck> check_host() const;
-  Result<api::Emptiness> check_empty() const;
+  Result<api::Emptiness> check_empty(bool keeps_disk = false) const;
   Status expect_restart(bool expected) const;
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
@@ -87,6 +89,8 @@ class AgentClient {
   // Either of those, as an order that can be undone by its `id`.
   Result<Vms> set_paused(const Names& names, bool paused, uint64_t id,
                          const Uids& meant = {}) const;
+  // Gives the named, and all that have resumed with them.
+  Result<Vms> resume_saves(const Names& names, bool force) const;
   Status undo_order(const Names& names, uint64_t id) const;
   Status check_deletion(const Names& names) const;
   Status delete_vms(const Uids& vms, bool if_present = false) const;
@@ -152,6 +156,7 @@ class AgentClient {
   Security security_;
   std::stop_token stop_;
   Duration most_ = Duration::max();
+  bool direct_ = false;
 };
 
 }  // namespace caravan

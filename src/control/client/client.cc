@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/mutex.h"
+#include "control/client/direct.h"
 #include "control/client/persons_store.h"
 #include "registry/records/access.h"
 #include "registry/recovery/generation.h"
@@ -47,6 +48,12 @@ Client::Client(std::shared_ptr<Store> store, Security security, OrdersSent sent)
       sent_(std::move(sent)) {}
 
 Result<Client> Client::connect(const Settings& settings) {
+  if (!settings.agent.empty()) {
+    ASSIGN_OR_RETURN(Security identity, identity_for_agent(settings));
+    Client client(store_without_members(), std::move(identity));
+    client.direct_address_ = settings.agent;
+    return client;
+  }
   Security security;
   if (!settings.insecure) {
     ASSIGN_OR_RETURN(security, Keyring::of_person(settings.certs));
@@ -79,6 +86,7 @@ Result<HostEntry> Client::host(const std::string& name) const {
 }
 
 Result<AgentClient> Client::agent(const std::string& host) const {
+  if (is_direct()) return agent(host, direct_address_).directly();
   ASSIGN_OR_RETURN(const HostEntry entry, this->host(host));
   return agent(host, entry.record.api_address(), entry.record.version());
 }
@@ -86,6 +94,11 @@ Result<AgentClient> Client::agent(const std::string& host) const {
 AgentClient Client::agent(const std::string& host, const std::string& address,
                           const std::string& version) const {
   return {host, address, channels_->to(security_, host, address), version, security_, sent_};
+}
+
+AgentClient Client::direct_agent() const {
+  const auto channel = channels_->to(security_, kAnyHost, direct_address_);
+  return AgentClient(direct_address_, direct_address_, channel, "", security_, sent_).directly();
 }
 
 }  // namespace caravan

@@ -47,6 +47,10 @@ class Client {
     return agent(host.name(), host.address(), host.version());
   }
 
+  // With Settings::agent, that is the only agent, and the registry refuses everything.
+  bool is_direct() const { return !direct_address_.empty(); }
+  AgentClient direct_agent() const;  // Whichever host's it is.
+
  private:
   class Channels;
 
@@ -55,6 +59,7 @@ class Client {
   Security security_;
   std::shared_ptr<Channels> channels_;
   OrdersSent sent_;
+  std::string direct_address_;
 };
 
 }  // namespace caravan

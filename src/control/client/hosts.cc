@@ -80,6 +80,11 @@ Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter
 }
 
 Result<api::Host> show_host(const Client& client, const std::string& name) {
+  if (client.is_direct()) {
+    ASSIGN_OR_RETURN(const api::Host host, client.direct_agent().get_host());
+    if (host.name() == name) return host;
+    return invalid("the agent at that address is {}'s, not {}'s", host.name(), name);
+  }
   ASSIGN_OR_RETURN(const HostEntry entry, client.registry().host(name));
   return ask_agent(client, as_published(entry));
 }

@@ -108,12 +108,18 @@ Status save_settings(const Settings& settings, const fs::path& cluster_directory
 
 Result<Settings> complete_settings(Settings given, const fs::path& cluster_directory,
                                    const fs::path& operator_file) {
-  if (given.etcd_urls.empty()) {
-    ASSIGN_OR_RETURN(const Settings usual, only_cluster(cluster_directory, operator_file));
+  const std::string agent = given.agent;
+  const bool needs_no_more = !agent.empty() && (given.insecure || !given.certs.empty());
+  if (given.etcd_urls.empty() && !needs_no_more) {
+    Result<Settings> found = only_cluster(cluster_directory, operator_file);
+    if (!found.ok() && !agent.empty())
+      return invalid("--agent needs --certs DIR, with an operator's certificate or the host's own");
+    ASSIGN_OR_RETURN(const Settings usual, std::move(found));
     if (given.insecure && !usual.insecure) {
       return invalid("the cluster at {} speaks only TLS: leave out --insecure", usual.etcd_urls);
     }
     given = given.certs.empty() ? usual : Settings{usual.etcd_urls, given.certs, given.insecure};
+    given.agent = agent;
   }
   if (given.certs.empty() && !given.insecure) {
     return invalid(

@@ -13,6 +13,7 @@ struct Settings {
   std::string etcd_urls;        // "URL[,URL]"
   std::filesystem::path certs;  // Not used when `insecure`.
   bool insecure = false;
+  std::string agent;  // "IP:PORT" of the only one to talk to, in place of the members.
 };
 
 // Where `caravan up` keeps its cluster: in $CARAVAN_HOME, $XDG_STATE_HOME/caravan or

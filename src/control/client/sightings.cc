@@ -1,5 +1,7 @@
 #include "control/client/sightings.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <set>
 
@@ -162,6 +164,10 @@ struct Doubts {
     ASSIGN_OR_RETURN(doubts.findings, read_findings(client.store(), denied));
     NamesByHost on_live_hosts;
     for (const records::Vm& vm : denied) {
+      if (!doubts.unopened.contains(vm.host())) {
+        const HostEntry owner = client.registry().host(vm.host()).value_or(HostEntry());
+        doubts.unopened[vm.host()] = absl::StrJoin(owner.figures.save_warnings(), "; ");
+      }
       for (const auto& [host, finding] : doubts.findings[vm.name()]) {
         if (!finding.has_copy() || finding.copy().uid() == vm.uid()) continue;
         ASSIGN_OR_RETURN(const bool alive, client.registry().is_alive(host));
@@ -181,6 +187,9 @@ struct Doubts {
       sighting.vm.set_state(api::Vm::UNKNOWN);
       sighting.vm.set_note("its host does not have it, but " + why);
     };
+    // A save that cannot be opened does not say which VMs it has.
+    if (const std::string& save = unopened[sighting.record.host()]; !save.empty())
+      doubt("it may have been saved: " + save);
     if (!recovery.empty()) doubt("it " + recovery);
     for (const auto& [host, finding] : findings[sighting.record.name()]) {
       if (host != sighting.record.host() && finding.copy().uid() == sighting.record.uid())
@@ -204,6 +213,7 @@ struct Doubts {
   std::string recovery;  // Who is awaited, if anybody is.
   std::vector<MigrationEntry> open;
   Findings findings;
+  std::map<std::string, std::string> unopened;   // What is wrong with a host's saves.
   std::map<std::string, std::string> namesakes;  // A silent host that has reported one, by name.
   std::map<std::string, std::string> passing;    // See `successions`.
 };

@@ -132,9 +132,22 @@ Uids uids_of(const Names& names, const std::vector<Sighting>& sightings) {
   return uids;
 }
 
+Result<Vms> resume_directly(const AgentClient& agent, const Names& names, bool force) {
+  ASSIGN_OR_RETURN(const Vms before, agent.list_vms(names));
+  Names saved;
+  Names others;
+  for (const std::string& name : names) {
+    const auto vm = std::ranges::find(before, name, &api::Vm::name);
+    (vm != before.end() && vm->state() == api::Vm::PAUSED ? others : saved).push_back(name);
+  }
+  ASSIGN_OR_RETURN(Vms all, others.empty() ? Vms() : agent.resume_vms(others));
+  ASSIGN_OR_RETURN(const Vms resumed, saved.empty() ? Vms() : agent.resume_saves(saved, force));
+  all.insert(all.end(), resumed.begin(), resumed.end());
+  return all;
+}
+
 // Nothing is changed until every host has agreed. One may still fail after that.
-Result<Vms> set_paused(const Client& client, const Names& names, bool paused) {
-  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_up(client, names));
+Result<Vms> set_paused(const Client& client, const std::vector<Sighting>& sightings, bool paused) {
   ASSIGN_OR_RETURN(const Vms before, to_vms(client, sightings));
   NamesByHost by_host;
   for (const api::Vm& vm : before) {
@@ -332,11 +345,25 @@ Result<AgentClient> owner_of(const Client& client, const std::string& vm) {
 }
 
 Result<Vms> pause_vms(const Client& client, const Names& names) {
-  return set_paused(client, names, true);
+  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_up(client, names));
+  return set_paused(client, sightings, true);
 }
 
-Result<Vms> resume_vms(const Client& client, const Names& names) {
-  return set_paused(client, names, false);
+Result<Vms> resume_vms(const Client& client, const Names& names, bool force) {
+  if (client.is_direct()) return resume_directly(client.direct_agent(), names, force);
+  ASSIGN_OR_RETURN(std::vector<Sighting> sightings, look_up(client, names));
+  NamesByHost saved;
+  std::erase_if(sightings, [&](const Sighting& each) {
+    if (each.vm.has_save()) saved[each.vm.host()].push_back(each.vm.name());
+    return each.vm.has_save();
+  });
+  ASSIGN_OR_RETURN(Vms all, set_paused(client, sightings, false));
+  ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, saved));
+  for (const Result<Vms>& resumed : order_all(orders, &AgentClient::resume_saves, force)) {
+    RETURN_IF_ERROR(resumed.status());
+    all.insert(all.end(), resumed->begin(), resumed->end());
+  }
+  return all;
 }
 
 Result<Names> delete_vms(const Client& client, const Names& names, bool force, const Uids& meant) {

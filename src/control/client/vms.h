@@ -36,8 +36,9 @@ Result<AgentClient> owner_of(const Client& client, const std::string& vm);
 // The VMs may be on several hosts. All are checked before any is touched, and if one
 // host fails after that, the others are put back.
 Result<std::vector<api::Vm>> pause_vms(const Client& client, const std::vector<std::string>& names);
-Result<std::vector<api::Vm>> resume_vms(const Client& client,
-                                        const std::vector<std::string>& names);
+// A VM that is saved resumes with all of its save, and `force` is for that.
+Result<std::vector<api::Vm>> resume_vms(const Client& client, const std::vector<std::string>& names,
+                                        bool force = false);
 // With `force`, a VM whose host does not answer is removed from the registry. Gives those whose
 // hosts are silent, or failed to end them. Such a host does so when it reads of the deletion.
 // NOT_FOUND if a name stands for another VM than the one that is `meant`.

@@ -69,8 +69,11 @@ Result<std::unique_ptr<GuestProcess>> GuestProcesses::start_process(const std::s
   Result<GuestPorts::Listener> listener;
   Result<GuestHandles> handles;
   lock_.unlocked([&, copies = take_newcomers(), id = vm->metadata().id,
-                  port = vm->output().address().port()] {
-    listener = port == 0 ? ports_.listen(id, copies) : ports_.listen_again(port);
+                  port = vm->output().address().port(),
+                  saved_port = vm->saved ? vm->saved->address.port() : uint16_t{0}] {
+    if (saved_port != 0) listener = ports_.listen_again(saved_port);
+    if (!listener.ok())
+      listener = port == 0 ? ports_.listen(id, copies) : ports_.listen_again(port);
     handles = listener.ok() ? spawn(*vm, listener->socket) : listener.status();
     if (!handles.ok() && port != 0)
       spdlog::warn("VM {} gets no new process yet: {}", vm->name(), message_of(handles.status()));

@@ -150,7 +150,8 @@ class Kind final : public GuestKind {
     ASSIGN_OR_RETURN(GuestRegion region,
                      GuestRegion::create(pages, spec.boot, Annex::bytes_for(pages)));
     auto guest = std::make_unique<QemuGuest>(host, std::move(region));
-    RETURN_IF_ERROR(guest->take_overhead(spec.reservation, spec.name));
+    if (spec.standing != Standing::kSaved)  // That one never gets a process.
+      RETURN_IF_ERROR(guest->take_overhead(spec.reservation, spec.name));
     return guest;
   }
 

@@ -124,6 +124,8 @@ class Rules {
         return check_own(request.tombstone_vms().vms());
       case Request::kTombstoneUnlessMoved:
         return check_own(request.tombstone_unless_moved().vms());
+      case Request::kSpendSaves:
+        return check_own(request.spend_saves().vms());
       case Request::kCheckNamesFree:
         return check_named(request.check_names_free());
       case Request::kLocate:

@@ -10,6 +10,7 @@
 #include "registry/records/events.h"
 #include "registry/records/keys.h"
 #include "registry/records/ports.h"
+#include "registry/records/saves.h"
 #include "registry/recovery/stamps.h"
 #include "registry/store/guarded_store.h"
 
@@ -111,6 +112,8 @@ class Call {
         return give(prevailing(store_, vector_of(request.prevailing().vms())));
       case Request::kTombstones:
         return give(registry_.tombstoned_on(host));
+      case Request::kSpendSaves:
+        return give(spend_saves(store_, self_, vector_of(request.spend_saves().vms())));
       case Request::kReviveVm: {
         const calls::Revival& revival = request.revive_vm();
         return registry_.revive_vm(self_, revival.vm(), Epoch{revival.recorded_epoch()},

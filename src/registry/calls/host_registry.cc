@@ -220,6 +220,10 @@ Result<std::vector<records::Vm>> HostRegistry::tombstones() {
   return vms_in(call(&Request::mutable_tombstones));
 }
 
+Result<std::vector<records::Vm>> HostRegistry::spend_saves(Vms vms) {
+  return vms_in(call([&](Request& r) { set_vms(r.mutable_spend_saves(), vms); }));
+}
+
 Status HostRegistry::revive_vm(const records::Vm& vm, Epoch seen, const std::string& round) {
   const auto fill = [&](Request& r) {
     *r.mutable_revive_vm()->mutable_vm() = vm;

@@ -83,6 +83,7 @@ class HostRegistry {
   Result<std::vector<records::Vm>> tombstones();
   // PERMISSION_DENIED without an operator's permit.
   Status revive_vm(const records::Vm& vm, Epoch seen, const std::string& round);
+  Result<std::vector<records::Vm>> spend_saves(Vms vms);  // See records/saves.h. Up to kMaxGroup.
 
   // Migrations and rounds that have this host at one end. A step fails with DATA_LOSS if etcd has
   // no record of it: a commit may have been lost with that.

@@ -41,6 +41,11 @@ Copy leaving() { return copy(Copy::LEAVING, "m-1"); }
 Copy in_round() { return copy(Copy::BUSY, "m-1"); }
 Copy stopped() { return copy(Copy::STOPPED); }
 Copy unsettled() { return copy(Copy::STOPPED, "m-1"); }
+Copy saved() {
+  Copy copy = resident();
+  copy.set_saved(true);
+  return copy;
+}
 
 struct Row {
   Copy copy;
@@ -81,6 +86,19 @@ TEST(Judge, OnlyItsOwnTombstoneEndsACopy) {
       {stopped(), {.tombstone = 6}, kKeep},
       {resident(), {.tombstone = 6}, kStop},
       {resident(), {.tombstone = 4}, kStop},
+  });
+}
+
+TEST(Judge, ASaveMakesNoRecordButAfterARestore) {
+  check({
+      {saved(), {.record = on("a", 5)}, kKeep},
+      {saved(), {.record = on("a", 6)}, kKeep},  // It has been used up, as its agent will see.
+      {saved(), {.record = on("a", 4)}, kRecord},
+      {saved(), {.record = on("b", 7)}, kStop},
+      {saved(), {.tombstone = 5}, kEnd},
+      {saved(), {}, kStop},
+      {saved(), {.record = namesake_on("a")}, kStop},
+      {saved(), {.spoken = false, .recovering = true}, kRecord},
   });
 }
 

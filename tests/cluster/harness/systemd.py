@@ -11,8 +11,6 @@ from .daemon import Daemon, wait_until
 # Its root is a copy-on-write view of ours, with no unit enabled. It sees only its own cgroup and
 # its own loopback network, and cannot write to the kernel's settings.
 _BOOT = """
-mount -t tmpfs none disk
-mkdir disk/{new,work,root}
 mount -t overlay -o lowerdir=/,upperdir=disk/new,workdir=disk/work none disk/root
 mount --bind "$1" disk/root/srv
 cd disk/root
@@ -26,25 +24,33 @@ cp -a /dev/{null,zero,full,random,urandom,tty} dev
 mkdir dev/{pts,shm}
 mount -t devpts -o newinstance,ptmxmode=666 none dev/pts
 ln -s pts/ptmx dev/ptmx
-rm -rf {etc,usr/lib}/systemd/system/*.wants usr/lib/systemd/system-generators
-rm -f usr/sbin/policy-rc.d
-tr -d - </proc/sys/kernel/random/uuid >etc/machine-id
+if mkdir booted; then
+  rm -rf {etc,usr/lib}/systemd/system/*.wants usr/lib/systemd/system-generators
+  rm -f usr/sbin/policy-rc.d
+  tr -d - </proc/sys/kernel/random/uuid >etc/machine-id
+fi
 ip link set lo up
 pivot_root . mnt
 umount -l /mnt
 exec setpriv --bounding-set -sys_time,-sys_module,-sys_boot,-sys_rawio,-audit_control,-audit_read \\
   env -i container=other /lib/systemd/systemd --unit=multi-user.target
 """
-# This gives it a cgroup below ours, and removes that once the machine has ended.
+# This gives it a cgroup below ours, and removes that once the machine has ended. It boots
+# again, with the same disk, if it finds the file `boot`.
 _HOUSE = """
 mkdir disk cgroups
+mount -t tmpfs none disk
+mkdir disk/{new,work,root}
 mount -t cgroup2 none cgroups
 ours=$PWD/cgroups$(sed -n 's/^0:://p' /proc/self/cgroup)
-its=$(mktemp -d "$ours/caravan-test.XXXXXX")
-chmod 755 "$its"
-(echo 0 >"$its/cgroup.procs" && exec unshare -mpuniC --fork --kill-child bash -ec "$@") &
-wait
-until find "$its" -depth -type d -delete; do sleep 0.1; done
+touch boot
+while rm boot; do
+  its=$(mktemp -d "$ours/caravan-test.XXXXXX")
+  chmod 755 "$its"
+  (echo 0 >"$its/cgroup.procs" && exec unshare -mpuniC --fork --kill-child bash -ec "$@") &
+  wait
+  until find "$its" -depth -type d -delete; do sleep 0.1; done
+done
 """
 
 
@@ -60,14 +66,25 @@ class SystemdMachine(Daemon):
     def __init__(self, directory, packages):
         command = ("unshare", "--mount", "bash", "-ec", _HOUSE, "-", _BOOT, "-", packages)
         super().__init__(command, directory)
+        self._boot = directory / "boot"
         self._init = None
 
     def start(self):
         super().start()
+        self._await_boot()
+
+    def reboot(self):
+        self._boot.touch()
+        self.run("systemctl reboot")
+        wait_until(lambda: self._find_init() != self._init, "the machine to go down")
+        self._await_boot()
+
+    def _await_boot(self):
         self._init = wait_until(self._find_init, "systemd to start")
         wait_until(lambda: self.run("systemctl start systemd-journald").returncode == 0, "systemd")
 
     def close(self):
+        self._boot.unlink(missing_ok=True)
         if self._init and self.running():
             os.kill(self._init, 9)
             wait_until(lambda: not self.running(), "the machine to end")

@@ -1,0 +1,248 @@
+#include "agent/saves/saves.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace caravan {
+namespace {
+
+using Names = std::vector<std::string>;
+
+// How long an unattended host waits for a member, since that is the safer way.
+constexpr Duration kRegistryPatience = 10s;
+constexpr Duration kScanInterval = 2s;
+
+bool is_whole(const std::string& file) { return file.ends_with(SavedGroup::file_of("")); }
+
+bool is_sound(const std::shared_ptr<Vm>& vm) {
+  return vm->saved->condition == SaveNote::Condition::kSound;
+}
+
+// It is stopped for a file, or has been loaded from one.
+bool is_halfway(const Vm& vm) { return vm.is<copy_state::Saved>() && !vm.saved; }
+
+// A file that `may_have_it` must never undo what it does from here on. So it goes into the next
+// epoch, which the registry learns from the host's inventory.
+void let_run(Vm& vm, bool may_have_it) {
+  if (may_have_it) vm.metadata().epoch = Epoch{raw(vm.metadata().epoch) + 1};
+  vm.take_residence();
+}
+
+}  // namespace
+
+// Taking saves on.
+
+bool Saves::any_in(SaveFolder& folder) {
+  return std::ranges::any_of(folder.list().value_or(Names()), is_whole);
+}
+
+void Saves::open() {
+  for (const std::string& file : site_.folder.list().value_or(Names())) {
+    if (file.ends_with(draft_of(""))) site_.folder.remove(file).IgnoreError();
+  }
+  const Locked locked(host_.lock);
+  const bool all_known = scan();
+  for (const auto& vm : host_.hypervisor.select(is_halfway)) let_run(*vm, !all_known);
+  host_.platform.spawn("saves", [this] { keep(); });
+}
+
+// Returns whether every save in the folder has been taken on in full.
+bool Saves::scan() {
+  Result<Names> files;
+  host_.lock.unlocked([&] {
+    files = site_.folder.list();
+    // The last agent may have died between a file's new name and its sync.
+    const Status synced = files.ok() && !files->empty() ? site_.folder.sync() : ok();
+    if (!synced.ok()) files = synced;
+  });
+  if (!files.ok()) {
+    note_trouble("", "its saves cannot be read: " + message_of(files.status()));
+    return false;
+  }
+  std::erase_if(troubles_, [&](auto& each) { return std::ranges::count(*files, each.first) == 0; });
+  for (const std::string& file : *files) {
+    const std::string id = file.substr(0, file.rfind('.'));
+    if (!is_whole(file) || known_.contains(id)) continue;
+    if (const Status taken = take_on(id); taken.ok()) {
+      troubles_.erase(file);
+    } else {
+      note_trouble(
+          file, fmt::format("the save {} is {}, and is left alone: {}", site_.folder.path_of(file),
+                            absl::IsDataLoss(taken) ? "damaged" : "of no use", message_of(taken)));
+    }
+  }
+  return troubles_.empty() &&
+         std::ranges::all_of(kept_, [](const auto& kept) { return kept->group->all_listed(); });
+}
+
+void Saves::note_trouble(const std::string& file, const std::string& what) {
+  if (std::exchange(troubles_[file], what) == what) return;
+  spdlog::error("{}", what);
+  site_.tell({"save-damaged", what});
+}
+
+Status Saves::take_on(const std::string& id) {
+  ASSIGN_OR_RETURN(std::unique_ptr<SavedGroup> group, SavedGroup::open(site_, id));
+  known_.insert(id);
+  kept_.push_back(std::make_shared<Kept>(Kept{std::move(group)}));
+  news_->signal();
+  return ok();
+}
+
+Status Saves::commit(const std::string& id, std::span<const std::shared_ptr<Vm>> guests) {
+  known_.insert(id);
+  for (const auto& vm : guests) vm->become(copy_state::Saved{});
+  const std::string file = SavedGroup::file_of(id);
+  Status committed;
+  host_.lock.unlocked([&] {
+    committed = site_.folder.rename(draft_of(id), file);
+    if (committed.ok()) committed = site_.folder.sync();
+  });
+  if (committed.ok()) committed = take_on(id);
+  if (committed.ok()) return ok();
+  Status removed;
+  host_.lock.unlocked([&] {
+    removed = site_.folder.remove(file);
+    if (removed.ok()) removed = site_.folder.sync();
+  });
+  for (const auto& vm : guests) let_run(*vm, !removed.ok());
+  known_.erase(id);
+  return committed;
+}
+
+// Keeping them saved.
+
+Saves::Hold::Hold(Saves& saves) : saves_(saves) {
+  ++saves.holds_;
+  for (const auto& kept : saves.kept_) kept->terms.called_off = true;
+  const auto at_rest = [](const auto& kept) {
+    return !kept->under_way || kept->terms.awaits_registry;
+  };
+  saves.host_.lock.wait_until(
+      [&]() REQUIRES(host_lock) { return std::ranges::all_of(saves.kept_, at_rest); }, 15s);
+}
+
+void Saves::keep_saved(std::optional<Duration> after) {
+  resume_at_ = after ? host_.lock.now() + *after : kNever;
+}
+
+bool Saves::is_safe(const Vm& vm) const {
+  return vm.is<copy_state::Saved>() && vm.activity != Activity::kSaving &&
+         vm.activity != Activity::kResuming && host_.lock.now() < resume_at_;
+}
+
+void Saves::describe(api::Host& host) const {
+  const Locked locked(host_.lock);
+  for (const auto& [file, what] : troubles_) host.add_save_warnings(what);
+  for (const auto& kept : kept_) host.set_vms_saved(host.vms_saved() + kept->group->vms().size());
+}
+
+// Resuming.
+
+void Saves::note_registered() {
+  const Locked locked(host_.lock);
+  registered_ = true;
+  for (const auto& kept : kept_) kept->next_try = {};
+  news_->signal();
+}
+
+bool Saves::is_resuming(Duration patience) const {
+  const Locked locked(host_.lock);
+  const auto at_rest = [&](const auto& kept) REQUIRES(host_lock) {
+    return kept->under_way ? kept->terms.awaits_registry : !is_due(*kept);
+  };
+  return !host_.lock.wait_until(
+      [&]() REQUIRES(host_lock) { return std::ranges::all_of(kept_, at_rest); }, patience);
+}
+
+bool Saves::is_due(const Kept& kept) const {
+  const Instant now = host_.lock.now();
+  const bool may_ask = registered_ || (unattended_ && now - began_ >= kRegistryPatience);
+  const bool is_new = kept.next_try == Instant{};  // Even a spent one must learn its epochs.
+  return holds_ == 0 && may_ask && now >= std::max(resume_at_, kept.next_try) &&
+         (is_new || std::ranges::any_of(kept.group->vms(), is_sound));
+}
+
+// A save whose disk is mounted late, or whose file an operator has put right, is found by and by.
+void Saves::keep() {
+  for (Instant scanned_at = host_.lock.now();;) {
+    Locked locked(host_.lock);
+    if ((host_.vms_lost > 0 || !troubles_.empty()) &&
+        host_.lock.now() - scanned_at >= kScanInterval) {
+      scan();
+      scanned_at = host_.lock.now();
+    }
+    for (const std::shared_ptr<Kept>& kept : std::list(kept_)) {
+      const uint64_t orders = kept->orders;
+      if (orders > kept->orders_tried || is_due(*kept)) try_to_resume(*kept);
+      const bool wanted = kept->group->tend();
+      kept->under_way = false;
+      kept->orders_tried = wanted ? orders : kept->orders;
+      if (orders == kept->orders) kept->terms.forced = false;
+      if (wanted) continue;
+      known_.erase(kept->group->id());
+      kept_.remove(kept);
+    }
+    const Duration rest = kept_.empty() ? kScanInterval : 500ms;
+    locked.unlock();
+    news_->wait(rest);
+  }
+}
+
+void Saves::try_to_resume(Kept& kept) {
+  constexpr Duration kLongestPause = 1min;
+  kept.terms.registered = registered_;
+  kept.terms.unattended = unattended_;
+  kept.terms.called_off = holds_ > 0;
+  kept.under_way = true;
+  const Status resumed = Resumption(*kept.group, kept.terms).run();
+  if (!resumed.ok() && resumed != kept.failure)
+    spdlog::warn("saved VMs do not resume: {}", message_of(resumed));
+  kept.failure = resumed;
+  kept.next_try = host_.lock.now() + kept.pause;
+  if (!absl::IsUnavailable(resumed)) kept.pause = std::min(2 * kept.pause, kLongestPause);
+}
+
+Result<Names> Saves::resume(const std::set<std::string>& names, bool force) {
+  const Locked locked(host_.lock);
+  for (const std::string& name : names) RETURN_IF_ERROR(host_.owned(name).status());
+  Names resumed;
+  for (const std::shared_ptr<Kept>& kept : std::list(kept_)) {
+    const std::vector<std::shared_ptr<Vm>> before = kept->group->vms();
+    if (std::ranges::none_of(before, [&](auto& vm) { return names.contains(vm->name()); }))
+      continue;
+    RETURN_IF_ERROR(obey(*kept, names, force));
+    for (const auto& vm : before) {
+      const std::shared_ptr<Vm> now = host_.hypervisor.find(vm->name());
+      if (now && !now->saved) resumed.push_back(vm->name());
+    }
+  }
+  return resumed;
+}
+
+Status Saves::obey(Kept& kept, const std::set<std::string>& names, bool force) {
+  if (holds_ > 0) {
+    return error(Code::kFailedPrecondition, "host {} is being saved; try again when that is over",
+                 host_.name());
+  }
+  const uint64_t order = ++kept.orders;
+  kept.terms.forced |= force;
+  news_->signal();
+  const auto stuck = [&] { return kept.terms.awaits_registry && !force; };
+  host_.lock.wait_until([&] { return kept.orders_tried >= order || stuck(); }, Duration::max());
+  if (stuck())
+    return error(Code::kUnavailable, "the VMs are loaded, and run once a member answers");
+
+  for (const auto& vm : kept.group->vms()) {
+    if (!names.contains(vm->name())) continue;
+    return error(kept.failure.ok() ? Code::kFailedPrecondition : kept.failure.code(),
+                 "VM {} has not resumed: {}", vm->name(),
+                 !kept.failure.ok() ? message_of(kept.failure)
+                 : vm->idle()       ? vm->saved->why
+                                    : "it is " + vm->describe_activity());
+  }
+  return ok();
+}
+
+}  // namespace caravan

@@ -1,0 +1,31 @@
+#pragma once
+
+// Saving VMs to their host's disk. It needs no registry. Call these without the lock.
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/saves/saves.h"
+
+namespace caravan {
+
+struct SaveOrder {
+  std::string id;  // It names the file.
+  std::vector<std::string> vms;
+  bool dry_run = false;
+  std::optional<Duration> resume_after;  // If the host is still up by then.
+};
+
+// Returns when the save has ended: COMMITTED if all the VMs are saved and would outlive a power
+// cut, FITS after a dry run, or else REFUSED or ABORTED, and they all run on. `progress` is called
+// ten times a second, without the lock, and its failure ends the save.
+using SaveProgress = std::function<Status(const api::Migration&)>;
+api::Migration save_vms(Saves& saves, const SaveOrder& order, const SaveProgress& progress);
+
+// The host is going down, and what is not saved is lost. So this saves as many VMs as it can, and
+// waits for those that are busy. No save resumes afterwards.
+void save_all_that_can_be(Saves& saves);
+
+}  // namespace caravan

@@ -1,0 +1,173 @@
+"""Saves to disk, and a host that shuts down. tests/sim/saves_test.cc has the races."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from harness import (
+    BAD_INPUT,
+    FAILED,
+    ROOT,
+    Cli,
+    GuestClient,
+    Writers,
+    apply_herd,
+    snapshot,
+    wait_until,
+)
+
+
+def files(host):
+    return list(host.state_dir.glob("*.saves/*"))
+
+
+def wait_for(cluster, *places):
+    wait_until(lambda: cluster.placement() == set(places), f"the VMs to be {places}")
+
+
+def addresses(vms):
+    return {vm["name"]: vm["address"] for vm in vms}
+
+
+def as_host(cluster, name, agent):
+    """The command line of root on that host, which has no other certificate and no member."""
+    certs = cluster.directory / f"{name}-certs"
+    certs.mkdir()
+    for file in ("ca.crt", f"host-{name}.crt", f"host-{name}.key"):
+        shutil.copy(cluster.certs / file, certs)
+    return lambda *words, **options: Cli()(
+        *words, "--agent", agent.address, "--certs", certs, **options
+    )
+
+
+def shut_down(host):
+    host.kill_agent(signal.SIGPWR)
+    host.kill()
+
+
+def wait_for_agent(root, host):
+    wait_until(lambda: root("host", "show", "a", expect=None).get("pid") == host.pid, "the agent")
+
+
+@pytest.mark.sanitize
+def test_vms_resume_once_with_their_bytes_their_sharing_and_their_addresses(cluster):
+    a, _ = cluster.add_hosts("a", "b")
+    names = [*apply_herd(cluster, "--paused", size="16MiB", count=4), "fork"]
+    cluster.cli("vm", "clone", "web-0", "fork", "--paused")
+    before, used = snapshot(cluster, names), a.show()["frames_used"]
+    ports = addresses(cluster.vms().values())
+    shut_down(a)
+    old_disk = shutil.copytree(a.state_dir, cluster.directory / "old")
+
+    a.start()
+    wait_for(cluster, ("a", "paused"))
+    wait_until(lambda: not files(a), "the save to be removed")
+    snapshot(cluster, names).assert_equals(before)
+    assert (addresses(cluster.vms().values()), a.show()["state"]) == (ports, "ready")
+    a.wait_for_frames(used)
+
+    a.kill()
+    shutil.rmtree(a.state_dir)
+    old_disk.rename(a.state_dir)
+    a.start()
+    assert "resumed before" in cluster.cli.error("vm", "resume", "fork", expect=FAILED)
+    assert cluster.placement() == {("a", "unknown")}
+    cluster.cli("vm", "delete", "web-1")
+    names.remove("web-1")
+    assert len(cluster.cli("vm", "resume", "fork", "--force")) == len(names)
+    assert snapshot(cluster, names).contents.items() < before.contents.items()
+    cluster.assert_no_leaks()
+
+
+def test_a_host_saves_and_resumes_by_its_own_certificate_while_no_member_answers(cluster):
+    elsewhere = cluster.directory / "elsewhere"
+    a = cluster.add_host("a", flags=("--save-dir", elsewhere))
+    cluster.add_host("b")
+    names = apply_herd(cluster, writes_per_s=500)
+    ports = addresses(cluster.vms().values())
+    root = as_host(cluster, "a", a)
+    assert "operator" in as_host(cluster, "b", a)("vm", "list", expect=FAILED)["error"]
+    assert "needs a member" in root("vm", "delete", "web-0", expect=BAD_INPUT)["error"]
+    with Writers(cluster, names) as writers:
+        # systemd sends both signals at once, and this agent has never reached a member.
+        a.kill_agent(signal.SIGTERM)
+        cluster.etcd.kill()
+        a.begin_start()
+        wait_for_agent(root, a)
+        a.freeze_agent()
+        for number in (signal.SIGPWR, signal.SIGTERM):
+            os.kill(a.pid, number)
+        a.kill_agent(signal.SIGCONT)
+        a.kill()
+        assert len(list(elsewhere.glob("*/*.save"))) == 1
+
+        a.begin_start()
+        wait_for_agent(root, a)
+        assert "--force" in root("vm", "resume", "web-0", expect=FAILED)["error"]
+        assert {vm["state"] for vm in root("vm", "list")} == {"saved"}
+        assert addresses(root("vm", "resume", "web-0", "--force")) == ports
+        writers.wait_for_answers()
+    cluster.etcd.start()
+    a.wait_until_it_answers()
+    cluster.cli("drain", "a", "--to", "b")
+    writers.assert_nothing_lost()
+
+
+def test_an_unattended_host_resumes_its_vms_before_its_uplink_is_back(cluster):
+    a = cluster.add_host("a", flags=("--resume-unattended",))
+    cluster.add_host("b")
+    names = apply_herd(cluster)
+    with Writers(cluster, names) as writers:
+        cluster.etcd.kill()
+        shut_down(a)
+        a.begin_start()
+        wait_until(lambda: "resumed, without the registry" in a.log(), "the VMs to resume")
+        writers.wait_for_answers()
+    cluster.etcd.start()
+    a.wait_until_it_answers()
+    wait_for(cluster, ("a", "running"))
+    writers.assert_nothing_lost()
+
+
+def test_a_damaged_save_never_runs(cluster, herd):
+    a = cluster.hosts["a"]
+    with Writers(cluster, herd) as writers:
+        writers.wait_for_answers()
+        shut_down(a)
+
+    (file,) = files(a)
+    sound = file.read_bytes()
+    middle = len(sound) // 2 // 4096 * 4096
+    for damaged in (sound[:middle], sound[:middle] + b"damaged!" + sound[middle + 8 :]):
+        file.write_bytes(damaged)
+        a.start()
+        wait_for(cluster, ("a", "lost"))
+        said = cluster.cli.error("vm", "resume", "web-0", "--force", expect=FAILED)
+        assert f"{file} is damaged" in said
+        a.kill()
+    file.write_bytes(bytes(8) + sound[8:])
+    a.start()
+    wait_until(lambda: f"{file} is damaged" in cluster.vms()["web-0"]["note"], "the file's name")
+    file.write_bytes(sound)
+    wait_for(cluster, ("a", "running"))
+    writers.assert_nothing_lost()
+    cluster.assert_no_leaks()
+
+
+def test_a_save_of_0_3_0_resumes(cluster):
+    """`one` and `two` were made from a template of numbered pages, and `fork` is one's clone."""
+    a = cluster.add_host("a")
+    root = as_host(cluster, "a", a)
+    a.kill()
+    cluster.etcd.kill()
+    shutil.copytree(ROOT / "tests/fixtures/0.3.0.saves", a.state_dir / "a.saves")
+    a.begin_start()
+    wait_for_agent(root, a)
+    vms = {vm["name"]: vm for vm in root("vm", "resume", "one", "--force")}
+    states = {name: vm["state"] for name, vm in vms.items()}
+    assert states == {"one": "running", "two": "paused", "fork": "running"}
+    for name in ("one", "fork"):
+        guest = GuestClient(vms[name]["address"])
+        assert (guest("GETRANGE", 0, 0, 3), guest("GETRANGE", 9, 0, 5)) == (b"kept", b"page 9")
+    assert root("host", "show", "a")["frames_used"] < 48

@@ -70,8 +70,9 @@ Report report(const api::RollForecast& plan) {
   return {as_json(plan), format_details(plan), is_futile(plan) ? Exit::kRefused : Exit::kDone};
 }
 
-// Succeeds if the roll ends as `hoped`. A second signal ends the process at once.
-Result<Report> run(const Client& client, const Roll& roll, std::optional<std::string> hook,
+// It runs only the commands of `trusted`, and succeeds if the roll ends as `hoped`. A second signal
+// ends the process at once.
+Result<Report> run(const Client& client, const Roll& roll, const api::RollOptions* trusted,
                    Roll::State hoped, const Names& remarks = {}) {
   on_interrupt([](int signal) {
     leaving = true;
@@ -82,7 +83,9 @@ Result<Report> run(const Client& client, const Roll& roll, std::optional<std::st
   log.count(roll);
   log.say(roll.id(), enum_name(roll.state()));
   for (const std::string& remark : remarks) log.say(roll.id(), remark);
-  Result<Roll> ended = run_roll(client, {roll, std::move(hook), leaving, log});
+  Result<Roll> ended =
+      run_roll(client, {roll, trusted != nullptr ? std::optional(trusted->exec()) : std::nullopt,
+                        leaving, log, trusted != nullptr ? trusted->check() : ""});
   if (absl::IsNotFound(ended.status()) &&
       absl::IsNotFound(read_roll_head(client.store(), roll.id()).status())) {
     return error(Code::kDataLoss,
@@ -108,7 +111,7 @@ Result<Report> take_over(const Client& client, const Roll& found, RollFlags& fla
   Names what = changes;
   what.insert(what.begin(), "roll " + roll.id());
   record(client, {"take-over-roll", absl::StrJoin(what, "; ")});
-  return run(client, roll, ordered.exec(), Roll::DONE, changes);
+  return run(client, roll, &ordered, Roll::DONE, changes);
 }
 
 Surveyor surveyor(const Client& client) {
@@ -173,7 +176,7 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
   ASSIGN_OR_RETURN(roll, start_roll(client, roll));
   if (roll.id() != id) return take_over(client, roll, flags.options);
   record(client, {"roll", fmt::format("roll {}, of {}", id, count_of(roll.hosts_size(), "host"))});
-  return run(client, roll, wanted.exec(), Roll::DONE);
+  return run(client, roll, &wanted, Roll::DONE);
 }
 
 // Those that are open, or else the latest.
@@ -287,7 +290,7 @@ Result<Report> resume(const Client& client, const SteerFlags& flags) {
                      return flags.detach ? ok() : prepare_to_run(client, flags, stored);
                    }));
   if (flags.detach) return report(client, roll);
-  return run(client, roll, roll.options().exec(), Roll::DONE);
+  return run(client, roll, &roll.options(), Roll::DONE);
 }
 
 std::string format_end(const api::Migration& end, const Status& safe) {
@@ -330,7 +333,7 @@ Result<Report> cancel(const Client& client, const SteerFlags& flags) {
   ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "cancel", [&](Roll& stored) {
                      return cancel_roll(stored, client.operator_name());
                    }));
-  ASSIGN_OR_RETURN(Report report, run(client, roll, std::nullopt, Roll::CANCELLED));
+  ASSIGN_OR_RETURN(Report report, run(client, roll, nullptr, Roll::CANCELLED));
   ASSIGN_OR_RETURN(const StoredRoll last, read_roll(client.store(), roll.id()));
   if (is_over(last.roll)) RETURN_IF_ERROR(end_migrations(client, last.roll, report));
   return report;
@@ -362,6 +365,12 @@ Result<Report> change_hosts(const Client& client, const SteerFlags& flags, const
 Result<Report> retry(const Client& client, const SteerFlags& flags) {
   return change_hosts(client, flags, "retry", [](Roll& roll, const Names& hosts) {
     return retry_hosts(roll, hosts, unix_ms());
+  });
+}
+
+Result<Report> skip(const Client& client, const SteerFlags& flags) {
+  return change_hosts(client, flags, "skip", [&](Roll& roll, const Names& hosts) {
+    return skip_hosts(roll, hosts, client.operator_name(), unix_ms());
   });
 }
 
@@ -428,6 +437,7 @@ void add_fleet_commands(Program& program) {
   };
   add_for_hosts("retry", retry, "Give failed, interrupted or skipped hosts another turn",
                 "Default: all that failed or were skipped");
+  add_for_hosts("skip", skip, "Leave hosts out that have yet to have their turn", "")->required();
   add_for_hosts("accept", take_as_done, "Take such hosts as serviced, without their hook", "")
       ->required();
 }

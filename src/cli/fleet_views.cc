@@ -172,7 +172,7 @@ std::string format_details(const api::RollForecast& forecast) {
     Row moves;
     for (int i = 0; i < std::min(wave.moves_size(), kMovesShown); ++i) {
       const api::RollForecast::Move& move = wave.moves(i);
-      moves.push_back((move.refill() ? "part of " : "") + move.host() +
+      moves.push_back((move.refill() || move.part() ? "part of " : "") + move.host() +
                       (move.destination().empty() ? " (empty)" : " to " + move.destination()));
     }
     if (wave.moves_size() > kMovesShown) moves.emplace_back("...");
@@ -202,10 +202,11 @@ std::string format_details(const api::RollForecast& forecast) {
   }
   if (!forecast.skipped().empty())
     rows.push_back({"a rule keeps a VM on", absl::StrJoin(forecast.skipped(), " ")});
-  if (!forecast.stranded().empty())
-    rows.push_back({"no destination, unreachable, or of another release",
-                    absl::StrJoin(forecast.stranded(), " ")});
-  std::string text = format_first(std::move(waves)) + format_table(rows);
+  std::vector<Row> stranded = {{"NOT SERVICED", "WHY"}};
+  for (const std::string& host : forecast.stranded())
+    stranded.push_back({host, forecast.why_stranded().at(host)});
+  std::string text =
+      format_first(std::move(waves)) + format_first(std::move(stranded)) + format_table(rows);
   if (const int left = forecast.stranded_size() + forecast.skipped_size(); left > 0) {
     text += is_futile(forecast)
                 ? "It can service no host.\n"
@@ -213,10 +214,6 @@ std::string format_details(const api::RollForecast& forecast) {
                               count_of(left, "host"));
   } else if (!forecast.not_refilled().empty()) {
     text += "It would leave two hosts' VMs together, and exit with code 1.\n";
-  }
-  if (!forecast.stranded().empty()) {
-    text += fmt::format("`caravan drain {} --dry-run` says what is in its way.\n",
-                        forecast.stranded(0));
   }
   return text;
 }

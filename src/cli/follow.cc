@@ -1,5 +1,11 @@
 #include "cli/follow.h"
 
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/units.h"
 #include "cli/migration_views.h"
 #include "cli/progress.h"
 
@@ -19,6 +25,84 @@ Migration with_progress(const std::function<Migration(const OnStatus&)>& wait) {
   return last;
 }
 
+constexpr Duration kPollInterval = 20ms;
+
+// A drain as a terminal follows it. What it has seen of a leg's end stands, since that may be from
+// the registry.
+class DrainWatch {
+ public:
+  DrainWatch(const Client& client, const AgentClient& source, api::Drain drain,
+             std::optional<Instant> deadline)
+      : client_(client), source_(source), drain_(std::move(drain)), deadline_(deadline) {}
+
+  api::Drain run() && {
+    while (!stopped_waiting) {
+      if (std::optional<Migration> leg = next_leg()) {
+        follow_leg(*leg);
+      } else if (!has_more() || !refresh()) {
+        break;
+      } else if (!next_leg() && has_more()) {
+        std::this_thread::sleep_for(kPollInterval);
+      }
+    }
+    for (Migration& leg : *drain_.mutable_legs()) {
+      if (!is_final(leg) && followed_.contains(leg.id())) leg = followed_.at(leg.id());
+    }
+    return std::move(drain_);
+  }
+
+ private:
+  std::optional<Migration> next_leg() const {
+    const auto found = std::ranges::find_if(drain_.legs(), [&](const Migration& leg) {
+      return !is_final(leg) && !followed_.contains(leg.id());
+    });
+    return found != drain_.legs().end() ? std::optional(*found) : std::nullopt;
+  }
+
+  // A leg that stays unsettled is reported as that, once no other VM waits.
+  bool has_more() const {
+    if (drain_.last_leg_started() || (deadline_ && Clock::now() > *deadline_)) return false;
+    return !drain_.waiting_vms().empty() || !fresh_ ||
+           std::ranges::all_of(drain_.legs(), [&](const Migration& leg) {
+             return is_final(leg) || is_final(followed_.at(leg.id()));
+           });
+  }
+
+  void follow_leg(const Migration& leg) {
+    announce(leg);
+    followed_[leg.id()] = with_progress([&](const OnStatus& show) {
+      return await_end(client_, leg, {deadline_}, [&](const Migration& status) {
+        if (hurried_ && Clock::now() >= next_look_ && status.state() != Migration::UNKNOWN)
+          hurried_ = refresh();
+        return show(status);
+      });
+    });
+    fresh_ = false;
+  }
+
+  bool refresh() {
+    constexpr Duration kLookInterval = 250ms;
+    Result<api::Drain> now = source_.get_drain(drain_.id());
+    if (!now.ok()) return false;
+    drain_ = *std::move(now);
+    fresh_ = true;
+    next_look_ = Clock::now() + kLookInterval;
+    const std::string text = format_punctuality(drain_, "will be");
+    if (!drain_.last_leg_started() && std::exchange(said_, text) != text) tell(text);
+    return true;
+  }
+
+  const Client& client_;
+  const AgentClient& source_;
+  api::Drain drain_;
+  const std::optional<Instant> deadline_;
+  std::map<std::string, Migration> followed_;
+  bool fresh_ = false;  // `drain_` is newer than any of those.
+  bool hurried_ = drain_.has_deadline();
+  Instant next_look_;
+  std::string said_;
+};
+
 }  // namespace
 
 std::atomic<bool> stopped_waiting = false;
@@ -34,6 +118,40 @@ Migration follow(const Client& client, const Migration& last, std::optional<Inst
 
 Migration cancel_and_follow(const Client& client, const Migration& last) {
   return with_progress([&](const OnStatus& show) { return cancel_and_await(client, last, show); });
+}
+
+void announce(const Migration& status) {
+  tell(fmt::format("Migration {}: {} to {}\n", status.id(), status.source(), status.destination()));
+}
+
+api::Drain follow(const Client& client, const AgentClient& source, api::Drain drain,
+                  std::optional<Instant> deadline) {
+  return DrainWatch(client, source, std::move(drain), deadline).run();
+}
+
+api::Drain await_last_leg(const AgentClient& source, api::Drain drain,
+                          const std::function<bool()>& given_up) {
+  while (!drain.last_leg_started() && !given_up()) {
+    std::this_thread::sleep_for(kPollInterval);
+    Result<api::Drain> now = source.get_drain(drain.id());
+    if (!now.ok()) break;
+    drain = *std::move(now);
+  }
+  return drain;
+}
+
+std::string format_punctuality(const api::Drain& drain, const char* verb) {
+  static constexpr int kMostNamed = 40;
+  const auto listed = [](const auto& vms) {
+    return absl::StrJoin(vms.begin(), vms.begin() + std::min(vms.size(), kMostNamed), " ") +
+           (vms.size() > kMostNamed ? " ..." : "");
+  };
+  const int all = drain.vms_in_time_size() + drain.vms_late_size();
+  if (all == 0) return "";
+  if (drain.vms_late().empty()) return fmt::format("All VMs {} in time.\n", verb);
+  if (drain.vms_in_time().empty()) return fmt::format("None of the VMs {} in time.\n", verb);
+  return fmt::format("{} of {} VMs {} in time: {}\nLate: {}\n", drain.vms_in_time_size(), all, verb,
+                     listed(drain.vms_in_time()), listed(drain.vms_late()));
 }
 
 Exit exit_for(const Migration& status) {

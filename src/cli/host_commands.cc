@@ -9,6 +9,7 @@
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
 #include "control/client/retirement.h"
+#include "control/placement/remains.h"
 #include "control/roll/cordon.h"
 
 namespace caravan {
@@ -60,6 +61,17 @@ struct CordonFlags {
   std::string reason;
 };
 
+// A cordon is read at admission, so it stops no migration that is past that.
+Result<std::vector<std::string>> warn_of_arrivals(const Client& client, const std::string& host) {
+  ASSIGN_OR_RETURN(std::vector<std::string> ids, migrations_bound_for(client, host));
+  for (const std::string& id : ids) {
+    warn(fmt::format(
+        "VMs are on their way to {0} already; `caravan migration cancel {1}` stops them", host,
+        id));
+  }
+  return ids;
+}
+
 // The JSON is one host for one name, and an array for several.
 template <bool kCordoned>
 Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
@@ -80,12 +92,15 @@ Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
   if (!deed.hosts.empty()) record(client, deed);
   if (!set.ok()) tell(report.text);
   RETURN_IF_ERROR(set);
-  std::vector<api::Host> hosts;
+  Json hosts = Json::array();
   for (const Result<api::Host>& host :
        map_in_parallel(flags.names, [&](const auto& name) { return show_host(client, name); })) {
-    ASSIGN_OR_RETURN(hosts.emplace_back(), host);
+    RETURN_IF_ERROR(host.status());
+    Json& json = hosts.emplace_back(as_json(*host));
+    if (!kCordoned) continue;
+    ASSIGN_OR_RETURN(json["inbound_migrations"], warn_of_arrivals(client, host->name()));
   }
-  report.json = hosts.size() == 1 ? as_json(hosts.front()) : as_json(hosts);
+  report.json = hosts.size() == 1 ? hosts.front() : hosts;
   return report;
 }
 

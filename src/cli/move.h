@@ -6,22 +6,31 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "control/placement/rule_store.h"
 
 namespace caravan {
 
+// Those that `drain` and `migrate` have in common.
 struct MoveFlags {
-  std::string source;  // Only a drain names it.
   std::string destination;
-  std::vector<std::string> vms;  // For a drain, those that stay.
   api::MigrationOptions options;
   bool dry_run = false;
   bool detach = false;
-  bool split = false;
   bool ignore_rules = false;
 };
 
-Result<Report> drain(const Client& client, const MoveFlags& flags);
-Result<Report> migrate(const Client& client, MoveFlags flags);
+struct MigrateFlags : MoveFlags {
+  std::vector<std::string> vms;
+};
+Result<Report> migrate(const Client& client, const MigrateFlags& flags);
+
+// Steps of both commands.
+Result<HostEntry> find_destination(const Client& client, const std::string& source,
+                                   const std::string& name);
+GivenUp given_up_for(const api::MigrationOptions& options);
+void announce_dry_run(const MoveFlags& flags);
+Result<api::Migration> wait_until_recorded(const Client& client, const api::Migration& started);
+Report report_move(const api::Migration& status, const MoveFlags& flags);
 
 // caravan drain and caravan migrate.
 void add_move_commands(Program& program);

@@ -1,6 +1,8 @@
 // The flags of caravan drain and caravan migrate.
 
+#include "base/units.h"
 #include "cli/command.h"
+#include "cli/drain.h"
 #include "cli/flags.h"
 #include "cli/migration_flags.h"
 #include "cli/move.h"
@@ -28,16 +30,27 @@ void add_move_flags(CLI::App& command, MoveFlags& flags) {
       ->excludes(dry_run);
 }
 
+Result<uint64_t> parse_deadline_ms(const std::string& text) {
+  ASSIGN_OR_RETURN(const Duration time, parse_duration(text));
+  if (time < 1ms) return invalid("it must be more than {}, or left out", text);
+  return time / 1ms;
+}
+
 void add_drain(Program& program) {
   CLI::App& command = add_command(program.root(), "drain", "Cordon a host and move its VMs away",
                                   "caravan drain h1 --dry-run\n"
-                                  "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit");
+                                  "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit\n"
+                                  "caravan drain h1 --deadline 30s\n"
+                                  "caravan drain --selector rack=r7");
   command.footer(
       command.get_footer() +
       "\n\nExit code 0 means that the host is empty and may be switched off, unless you "
       "gave\n--except, --detach or --dry-run. With 5 it may hold the only copies of its VMs.");
-  MoveFlags& flags = program.on<MoveFlags>(command, drain);
-  add_name(command, "host", "host", flags.source, "The host to empty")->required();
+  DrainFlags& flags = program.on<DrainFlags>(command, drain);
+  CLI::Option* const hosts = add_name(command, "hosts", "host", flags.hosts,
+                                      "The hosts to empty, none of which takes another's VMs");
+  add_labels(command, "--selector", flags.selector, "Or all hosts with this label");
+  hosts->excludes(command.get_option("--selector"));
   CLI::Option* const to =
       add_name(command, "--to", "host", flags.destination,
                "Default: the neighbour that leaves most room for growth, then needs least sent");
@@ -49,10 +62,14 @@ void add_drain(Program& program) {
       .add_flag("--split", flags.split,
                 "If no one neighbour has room to grow in, move separate groups, each all or none")
       ->excludes(to);
+  // This saves the most important VMs of a host that is about to go down. It is off because the VMs
+  // then commit one by one, and parted ones share less. See journal/deadline-waves.md.
+  add_parsed(command, "--deadline", "TIME", flags.deadline_ms, parse_deadline_ms,
+             "The host goes down then: move VMs one by one, by their label `priority`");
   // This lets the other VMs go when one cannot; the gain was not measured. It is off because the
   // host is then not empty. Give it for a VM that is pinned or does not fit. No journal entry
   // discusses it.
-  add_name(command, "--except", "VM", flags.vms, "VMs that stay, with commas between")
+  add_name(command, "--except", "VM", flags.staying, "VMs that stay, with commas between")
       ->delimiter(',')
       ->allow_extra_args(false);
   add_move_flags(command, flags);
@@ -61,7 +78,7 @@ void add_drain(Program& program) {
 void add_migrate(Program& program) {
   CLI::App& command = add_command(program.root(), "migrate", "Move a group of VMs from one host",
                                   "caravan migrate web-0 web-1 --to h2");
-  MoveFlags& flags = program.on<MoveFlags>(command, migrate);
+  MigrateFlags& flags = program.on<MigrateFlags>(command, migrate);
   add_name(command, "vms", "VM", flags.vms, "The VMs to move together")->required();
   add_name(command, "--to", "host", flags.destination, "The destination")->required();
   add_move_flags(command, flags);

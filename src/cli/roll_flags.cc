@@ -66,6 +66,11 @@ void RollFlags::add_to(CLI::App& command) {
       "--exec", "CMD", parse_text, [](Options& options, auto& text) { options.set_exec(text); },
       "Run here for each emptied host, whose name is $1 and $CARAVAN_HOST; it needs "
       "--expect-restart or --no-restart");
+  // This keeps VMs off a host that has come back unwell; the gain was not measured. It is off
+  // because only the operator knows the command. See journal/rolls-without-a-spare.md.
+  add(
+      "--check", "CMD", parse_text, [](Options& options, auto& text) { options.set_check(text); },
+      "Run like --exec once a host is back, which takes VMs only if this exits with 0");
   add("--hook-timeout", "TIME", parse_limit_ms, &Options::set_hook_timeout_ms,
       "Then the hook is stopped, and its host stays cordoned (default: 1h)");
   add("--max-parallel", "N", count_from(1), &Options::set_max_parallel,

@@ -203,10 +203,10 @@ std::string Report::delay_of_destination() const {
       source_.now() - *leave_stands_since_ < kRegistryWait + source_.latest_round_trip())
     return "";
   if (!is<InDoubt>(state_.commit)) {
-    return fmt::format("{} has not reached etcd, and so does not know that its leave is void",
+    return fmt::format("{} has not heard from etcd, and so does not know that its leave is void",
                        source_.terms().destination);
   }
-  return fmt::format("{} has leave to commit, and has not reached etcd",
+  return fmt::format("{} has leave to commit, and has had no answer from etcd",
                      source_.terms().destination);
 }
 

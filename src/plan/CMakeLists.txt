@@ -1,1 +1,1 @@
-caravan_library(plan USES caravan::base caravan::agent_proto caravan::fleet_proto)
+caravan_library(plan USES caravan::drain_proto caravan::registry)

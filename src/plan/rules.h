@@ -25,6 +25,9 @@ using Bindings = std::vector<Binding>;
 Bindings bindings_of(const std::string& vm, const std::map<std::string, std::string>& labels,
                      const std::vector<api::Rule>& rules);
 
+// The proviso that stands while a command has that host's turn. See rule_store.h.
+inline std::string turn_proviso(const std::string& host) { return "turn/" + host; }
+
 // Why the group may not leave its host. Empty if it may.
 std::string why_held(const Bindings& group);
 

@@ -221,7 +221,7 @@ class ApiServer::Calls final : public hooks::ServerInterceptorFactoryInterface {
 };
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Security& security,
-                                                    grpc::Service& service,
+                                                    const std::vector<grpc::Service*>& services,
                                                     std::set<std::string> for_viewers,
                                                     std::set<std::string> for_own_host) {
   auto allows = [security, for_viewers = std::move(for_viewers),
@@ -234,7 +234,7 @@ Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Secu
   return start(address,
                std::make_shared<Gate>(security, std::move(allows), ApiConnections::kMostOfAKind,
                                       ApiConnections::kPatience),
-               {&service});
+               services);
 }
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start_for_all(

@@ -28,9 +28,9 @@ class ApiServer {
   // Operators may make every call, and viewers those of `for_viewers`, such as
   // "/caravan.api.Agent/GetHost". The server's own host may make those of `for_own_host`. Each
   // connection gets the latest credentials, and each call is checked against the latest
-  // revocations. The service must outlive the server.
+  // revocations. The services must outlive the server.
   static Result<std::unique_ptr<ApiServer>> start(Endpoint address, const Security& security,
-                                                  grpc::Service& service,
+                                                  const std::vector<grpc::Service*>& services,
                                                   std::set<std::string> for_viewers = {},
                                                   std::set<std::string> for_own_host = {});
   // Likewise, but it admits every role, and leaves the rest to the methods. `most_unknown` limits

@@ -23,7 +23,7 @@ namespace {
 class TestAgent final : public api::Agent::Service {
  public:
   explicit TestAgent(Security security) : security_(std::move(security)) {
-    server_ = must(ApiServer::start(must(Endpoint::parse("127.0.0.1:0")), security_, *this,
+    server_ = must(ApiServer::start(must(Endpoint::parse("127.0.0.1:0")), security_, {this},
                                     {"/caravan.api.Agent/GetHost"}));
     address_ = server_->address().to_string();
   }

@@ -53,7 +53,7 @@ def begin_long_dry_run(channel):
 def test_the_walks_below_know_every_service():
     text = "".join(f.read_text() for f in (ROOT / "proto").glob("*.proto") if f.stem != "etcd")
     services = set(re.findall(r"^service (\w+)", text, re.MULTILINE))
-    assert services == {"Agent", "Keys", "Hosts", "Member"}
+    assert services == {"Agent", "Drains", "Keys", "Hosts", "Member"}
 
 
 def test_each_call_that_changes_a_host_is_refused_to_a_viewer_and_is_an_event(cluster):
@@ -134,6 +134,24 @@ def test_each_call_that_changes_a_host_is_refused_to_a_viewer_and_is_an_event(cl
     assert walked == set(API_CALLS)
     wait_until(lambda: len(cluster.cli("events", "--who", "ada")) >= len(expected), "the events")
     assert sorted(e["action"] for e in cluster.cli("events", "--who", "ada")) == sorted(expected)
+    assert cluster.cli("events", "--who", "noc") == []
+
+
+def test_a_viewer_can_watch_a_drain_and_order_none(cluster):
+    add_host(cluster, "a")
+    issue(cluster, "viewer", "noc")
+    issue(cluster, "operator", "ada")
+    assert set(methods_in("Drains")) == {"StartDrain", "GetDrain"}
+    id = "m-0123456789ab"
+    order, name = f'id: "{id}" site {{}}', f'name: "{id}"'
+    with api_channel(cluster, "a", ADA) as ada, api_channel(cluster, "a", NOC) as noc:
+        assert (
+            code_of(begin(noc, "StartDrain", order, "Drains")) == grpc.StatusCode.PERMISSION_DENIED
+        )
+        assert code_of(begin(noc, "GetDrain", name, "Drains")) == grpc.StatusCode.NOT_FOUND
+        assert code_of(begin(ada, "StartDrain", order, "Drains")) == grpc.StatusCode.OK
+        assert "COMMITTED" in decoded("api.Drain", next(begin(noc, "GetDrain", name, "Drains")))
+    assert [event["action"] for event in cluster.cli("events", "--who", "ada")] == ["drain"]
     assert cluster.cli("events", "--who", "noc") == []
 
 

@@ -7,9 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from faults.network import Namespace, why_unavailable
-from harness import ABORTED, BIN, DONE, FAILED, REFUSED, Cli, wait_until
+from harness import ABORTED, BIN, FAILED, REFUSED, Cli, wait_until
 from harness.gate import Gate
-from test_known_defects import known_defect, promise
 from test_networks import usual_port_for_migrations
 from test_placement import add, apply_two_families
 
@@ -140,16 +139,15 @@ def test_a_split_goes_on_without_vms_that_are_deleted_after_its_survey(cluster, 
     assert done["source_empty"] and set(done["committed_vms"]) == vms - deleted
 
 
-@known_defect("an agent checks only that the program is there and may be run")
 def test_a_host_whose_guests_program_cannot_start_is_passed_over(cluster, tmp_path):
     b, _ = add_site(cluster, b="256MiB", c="64MiB")
     b.kill_agent()
     (tmp_path / "caravan-guest").symlink_to("/bin/false")
     b.use(Cli(program=shutil.copy(BIN / "caravan", tmp_path), **cluster.cli.environment))
     b.start()
-    done = cluster.cli("drain", "a", expect=(DONE, ABORTED))
+    done = cluster.cli("drain", "a")
     os.unlink(tmp_path / "caravan")
-    promise(done["destination"] == "c", done["reason"])
+    assert done["destination"] == "c"
 
 
 def test_a_host_without_the_guests_program_is_closed_until_it_has_one(cluster, tmp_path):

@@ -95,16 +95,16 @@ def test_two_doublings_on_one_host_are_both_undone(cluster, fleet):
     assert fleet.groups() == groups and first_end["together"]
 
 
-def test_a_roll_says_that_vms_fit_on_no_one_neighbour_and_owes_them_no_refill(cluster, fleet):
-    fleet.add_site("oslo", full=3, spares=0)
+def test_a_roll_says_that_vms_fit_nowhere_and_owes_them_no_refill(cluster, fleet):
+    fleet.add_site("oslo", full=2, spares=0)
     roll = ("fleet", "roll", "--no-restart", "--exec", fleet.hook, "--retries", 0)
     plan = cluster.cli(*roll, "--dry-run", expect=REFUSED)
     assert plan["stranded"] == sorted(cluster.hosts) and not plan["waves"]
 
     ended = cluster.cli(*roll, "--max-failures", 3, expect=FAILED)
     for host in ended["hosts"]:
-        assert host["step"] == "failed" and "no single neighbour" in host["reason"]
-        assert f"`caravan drain {host['name']} --split`" in host["reason"]
+        assert host["step"] == "skipped" and "no single neighbour" in host["reason"]
+        assert f"`caravan drain {host['name']} --to HOST`" in host["reason"]
     assert not fleet.hooked() and not fleet.hosts_that_are("cordoned")
     cluster.cli("fleet", "accept", *cluster.hosts)
     ended = cluster.cli("fleet", "resume")

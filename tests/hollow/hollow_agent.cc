@@ -3,8 +3,9 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
+#include "agent/daemon/drain_service.h"
+#include "agent/vms/census.h"
 #include "agent/vms/vm_factory.h"
 #include "boundary/heap_guest.h"
 #include "security/api_server.h"
@@ -123,10 +124,11 @@ void Agent::serve(const Fd& api_listener, const Fd& data_listener,
   });
   const OwnState state;
   Service service(options_, events, notices, uptime, memo, state);
+  DrainService drains(service);
   service.open_directly(parts_);
   service.open(census);
-  const auto server =
-      ApiServer::start(options_.listen, options_.security, service, Service::calls_for_viewers());
+  const auto server = ApiServer::start(options_.listen, options_.security, {&service, &drains},
+                                       Service::calls_for_viewers());
   expect(server.status());
 
   note_endings_in(&events);
@@ -137,7 +139,8 @@ void Agent::serve(const Fd& api_listener, const Fd& data_listener,
     if (called[0].revents != 0)
       (*server)->serve(connections.emplace_back(accept_from(api_listener)));
     if (called[1].revents != 0) data_port_.greet(accept_from(data_listener));
-    if (called[1].revents != 0 || !connections.empty() || !migrations_.attended().empty())
+    if (called[1].revents != 0 || !connections.empty() || !migrations_.attended().empty() ||
+        parts_.drains.any_running())
       needed_at = Clock::now();
     std::erase_if(connections, [](const Fd& socket) {
       return !socket || wait_for(socket.get(), POLLRDHUP, 0s);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/drain/drains.h"
 #include "agent/host/host.h"
 #include "agent/migrations/migrations.h"
 #include "agent/saves/saves.h"
@@ -38,6 +39,7 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   Templates& templates() { return *templates_; }
   Migrations& migrations() { return *migrations_; }
   Saves& saves() { return *saves_; }
+  Drains& drains() { return *drains_; }
 
   bool deaf_to_guests = false;  // As if the thread that listens to them were busy.
 
@@ -88,6 +90,7 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   std::optional<Templates> templates_;
   std::optional<Migrations> migrations_;
   std::optional<Saves> saves_;
+  std::optional<Drains> drains_;
 };
 
 }  // namespace caravan::sim

@@ -193,8 +193,31 @@ Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
   return move;
 }
 
+Result<api::Drain> order_drain(Machine& source, api::DrainOrder drain, uint32_t believed_frames) {
+  World& world = source.world();
+  for (const Machine& other : world.machines) {
+    api::Host& host = *drain.mutable_site()->add_neighbours();
+    host.set_name(other.name());
+    host.set_memory_cap_bytes(believed_frames * kPageBytes);
+  }
+  const auto note = [&world, &source](const api::Migration& leg,
+                                      const api::MigrationOptions& options) {
+    for (Machine& other : world.machines) {
+      if (other.name() == leg.destination() && !leg.vms().empty())
+        world.oracle.move_started(leg, options, source, other);
+    }
+  };
+  api::Drain started;
+  RETURN_IF_ERROR(order(source, "drain " + drain.ShortDebugString(), [&](Agent& agent) {
+    ASSIGN_OR_RETURN(started, agent.drains().start(drain, "operator", note));
+    return ok();
+  }));
+  return started;
+}
+
 Status cancel(Move& move) {
-  return order(*move.source, "cancel " + move.id, [&](Agent&) {
+  return order(*move.source, "cancel " + move.id, [&](Agent& agent) {
+    agent.drains().stop_after(move.id, "cancelled");
     for (const auto& outbound : move.outbounds()) {
       outbound->cancel("cancelled");
       outbound->stop_waiting();

@@ -8,6 +8,7 @@
 
 #include "agent/saves/saving.h"
 #include "proto/agent.pb.h"
+#include "proto/drain.pb.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -48,5 +49,7 @@ Status resume(Machine& machine, const std::string& vm, bool force);
 Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
                       const api::MigrationOptions& options, bool drain = false);
 Status cancel(Move& move);
+// Every other machine is a neighbour, and the source is told that each has `believed_frames` free.
+Result<api::Drain> order_drain(Machine& source, api::DrainOrder drain, uint32_t believed_frames);
 
 }  // namespace caravan::sim

@@ -8,7 +8,6 @@
 
 #include "agent/daemon/badge.h"
 #include "agent/daemon/cap.h"
-#include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/log.h"
@@ -24,6 +23,7 @@
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/settlement.h"
 #include "agent/saves/saving.h"
+#include "agent/vms/census.h"
 #include "agent/vms/reconciler.h"
 #include "agent/vms/unmade_vms.h"
 #include "base/process.h"
@@ -284,11 +284,7 @@ bool every_vm_has_a_process(Host& host) {
 void take_no_more_vms(Host& host) {
   const Locked locked(host.lock);
   host.told_to_stop = true;
-  const auto arriving = [](const Vm& vm) { return vm.metadata().standing == Standing::kArriving; };
-  for (const auto& vm : host.hypervisor.select(arriving)) {
-    if (vm->observer != nullptr)
-      vm->observer->give_up(fmt::format("the agent on {} was stopped", host.name()));
-  }
+  host.turn_arrivals_away(fmt::format("the agent on {} was stopped", host.name()));
 }
 
 // The neighbours may share its battery, so it saves the VMs, and does not move them.

@@ -1,4 +1,4 @@
-#include "agent/daemon/census.h"
+#include "agent/vms/census.h"
 
 #include <gtest/gtest.h>
 

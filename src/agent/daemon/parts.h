@@ -2,6 +2,7 @@
 
 #include "agent/daemon/template_exchange.h"
 #include "agent/daemon/template_keeper.h"
+#include "agent/drain/drains.h"
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/migrations.h"
 #include "agent/saves/saves.h"
@@ -31,6 +32,7 @@ struct Parts {
   Templates templates;
   TemplateReports template_reports;
   TemplateExchange exchange;
+  Drains drains{host, migrations};
   TemplateKeeper template_keeper{host, templates, template_reports, exchange};
 };
 

@@ -33,9 +33,9 @@ Status Ports::listen() {
 
 Status Ports::listen_for_api() {
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  ASSIGN_OR_RETURN(api_,
-                   ApiServer::start(options_.listen, options_.security, service_,
-                                    Service::calls_for_viewers(), Service::calls_for_own_host()));
+  ASSIGN_OR_RETURN(
+      api_, ApiServer::start(options_.listen, options_.security, {&service_, &drain_service_},
+                             Service::calls_for_viewers(), Service::calls_for_own_host()));
   return ok();
 }
 

@@ -4,6 +4,7 @@
 
 #include "agent/daemon/agent.h"
 #include "agent/daemon/data_port.h"
+#include "agent/daemon/drain_service.h"
 #include "agent/daemon/monitor.h"
 #include "agent/daemon/service.h"
 #include "migration/transport/tls.h"
@@ -50,6 +51,7 @@ class Ports {
   const TlsContext& tls_;
   OwnState state_;
   Service service_;
+  DrainService drain_service_{service_};
   std::unique_ptr<ApiServer> api_;
   Fd data_listener_;
   std::unique_ptr<DataPort> data_port_;

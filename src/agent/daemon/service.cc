@@ -3,9 +3,9 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
 #include "agent/daemon/emptiness.h"
+#include "agent/vms/census.h"
 #include "agent/vms/console.h"
 #include "agent/vms/dump.h"
 #include "agent/vms/quarantine.h"
@@ -71,7 +71,8 @@ std::shared_ptr<Outbound> dry_run_of(const Vm& vm, const Migrations& migrations)
 }  // namespace
 
 std::set<std::string> Service::calls_for_viewers() {
-  std::set<std::string> calls = {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"};
+  std::set<std::string> calls = {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
+                                 "/caravan.api.Drains/GetDrain"};
   for (const char* const name :
        {"GetHost", "GetCensus", "CheckHost", "ListVms", "GetPageMap", "Survey", "WatchMigration"}) {
     calls.insert(fmt::format("/{}/{}", api::Agent::service_full_name(), name));
@@ -515,8 +516,9 @@ grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
 grpc::Status Service::CancelMigration(Context* context, const api::Name* request,
                                       api::Migration* reply) {
   const grpc::Status outcome = serve_even_late(context, [&]() -> Status {
-    ASSIGN_OR_RETURN(*reply,
-                     migrations_->cancel(request->name(), "cancelled by " + caller(context)));
+    const std::string reason = "cancelled by " + caller(context);
+    parts_->drains.stop_after(request->name(), reason);
+    ASSIGN_OR_RETURN(*reply, migrations_->cancel(request->name(), reason));
     return ok();
   });
   return record(context, {"cancel", "the migration", request->name()}, outcome);

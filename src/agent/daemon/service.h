@@ -44,6 +44,8 @@ class Service final : public api::Agent::Service {
   void open_directly(Parts& parts);
 
  private:
+  friend class DrainService;
+
   using Context = grpc::ServerContext;
   template <typename T>
   using Writer = grpc::ServerWriter<T>;

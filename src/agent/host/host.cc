@@ -13,6 +13,13 @@ Status agent_is_stopping(const std::string& host) {
 
 Status Host::check_not_stopping() const { return stopping ? agent_is_stopping(name()) : ok(); }
 
+void Host::turn_arrivals_away(const std::string& reason) {
+  const auto arriving = [](const Vm& vm) { return vm.metadata().standing == Standing::kArriving; };
+  for (const auto& vm : hypervisor.select(arriving)) {
+    if (vm->observer != nullptr) vm->observer->give_up(reason);
+  }
+}
+
 Status Host::check_able() const {
   RETURN_IF_ERROR(check_program());
   const Locked locked(lock);

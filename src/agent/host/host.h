@@ -37,8 +37,8 @@ struct Host {
   const std::function<Status()> check_alone = ok;
   // Fails if no VM could be given a process. Call it without the lock.
   const std::function<Status()> check_program = ok;
-  // The migrations that are draining this host, which takes no VMs meanwhile.
-  std::set<std::string> drains GUARDED_BY(host_lock);
+  // The orders and migrations that are draining this host, which takes no VMs meanwhile.
+  std::multiset<std::string> drains GUARDED_BY(host_lock);
   bool told_to_stop GUARDED_BY(host_lock) = false;  // VMs may still leave, but none may come.
   bool stopping GUARDED_BY(host_lock) = false;      // The agent would not see anything new through.
 
@@ -63,6 +63,8 @@ struct Host {
     registry_away = !answers;
   }
   Status check_not_stopping() const REQUIRES(host_lock);
+  // Ends the migrations that are bringing VMs, unless those have leave to commit.
+  void turn_arrivals_away(const std::string& reason) REQUIRES(host_lock);
   // OK if the agent could run new VMs, whatever an operator has ordered.
   Status check_able() const EXCLUDES(host_lock);
   // OK if the host takes new VMs.

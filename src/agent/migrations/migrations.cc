@@ -8,6 +8,7 @@
 #include "agent/migrations/arrived.h"
 #include "agent/migrations/migration_options.h"
 #include "agent/vms/quarantine.h"
+#include "migration/policy/wave_planner.h"
 #include "registry/records/validation.h"
 
 namespace caravan {
@@ -57,7 +58,7 @@ bool awaits_takeover(const Vm& vm) REQUIRES(host_lock) {
 }  // namespace
 
 Result<api::Migration> Migrations::start(const api::StartMigrationRequest& request,
-                                         const std::string& operator_name) {
+                                         const std::string& operator_name, const LegTerms& terms) {
   RETURN_IF_ERROR(check_options(request.options()));
   const Provisos provisos(request.provisos().begin(), request.provisos().end());
   if (provisos.size() > kMostProvisos)
@@ -75,7 +76,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   if (!request.options().dry_run()) end_dry_runs(request, status.id());
   RETURN_IF_ERROR(host_.check_not_stopping());
   if (find(status.id()).ok()) return id_taken(status.id());
-  ASSIGN_OR_RETURN(Group group, choose_group(request));
+  ASSIGN_OR_RETURN(Group group, choose_group(request, terms.in_order));
   if (group.empty()) {
     locked.unlock();
     return drain_nothing(std::move(status), request);
@@ -86,8 +87,9 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   const auto outbound = std::make_shared<Outbound>(
       host_,
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
-                    destination.record.incarnation(), host_.platform.planner_maker()},
-      group, request);
+                    destination.record.incarnation(),
+                    terms.in_order ? policy::make_orderly_planner : host_.platform.planner_maker()},
+      group, request, terms);
   launch(outbound, [outbound, destination, provisos, skip = request.skip_if_silent()] {
     outbound->run(destination, provisos, skip);
   });
@@ -114,7 +116,8 @@ void Migrations::end_dry_runs(const api::StartMigrationRequest& request, const s
       2 * kSilenceLimit);
 }
 
-Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request) const {
+Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request,
+                                       bool in_order) const {
   std::set<std::string> names(request.vms().begin(), request.vms().end());
   if (request.drain()) {
     const std::set<std::string> staying = std::exchange(names, {});
@@ -131,7 +134,8 @@ Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request
         Group::kMaxGuests, names.size());
   }
   Group group;
-  for (const std::string& name : names) {
+  for (const std::string& name : in_order ? std::vector(request.vms().begin(), request.vms().end())
+                                          : std::vector(names.begin(), names.end())) {
     if (const auto vm = host_.hypervisor.find(name);
         vm && vm->metadata().standing == Standing::kCreating) {
       return error(Code::kFailedPrecondition, "VM {} is being created; try again when that is over",

@@ -35,7 +35,7 @@ class Migrations {
       : host_(host), on_ending_(std::move(on_ending)) {}
 
   Result<api::Migration> start(const api::StartMigrationRequest& request,
-                               const std::string& operator_name);
+                               const std::string& operator_name, const LegTerms& terms = {});
   // One from this host that is under way, or that ended lately. The host's lock may be held.
   Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
   // The registry's word on one from this host that ended long ago, or under an earlier agent.
@@ -69,7 +69,8 @@ class Migrations {
   std::vector<wire::Excerpts> last_replies_for(const wire::Hello& hello) const;
   void end_dry_runs(const api::StartMigrationRequest& request, const std::string& id)
       REQUIRES(host_lock);
-  Result<Group> choose_group(const api::StartMigrationRequest& request) const REQUIRES(host_lock);
+  Result<Group> choose_group(const api::StartMigrationRequest& request, bool in_order) const
+      REQUIRES(host_lock);
   Result<api::Migration> drain_nothing(api::Migration status,
                                        const api::StartMigrationRequest& request);
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);

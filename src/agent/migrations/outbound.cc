@@ -33,13 +33,14 @@ bool may_be_cut_off(const Status& failure) {
 }  // namespace
 
 Outbound::Outbound(Host& host, const Source::Order& order, const Group& group,
-                   const api::StartMigrationRequest& request)
+                   const api::StartMigrationRequest& request, const LegTerms& terms)
     : host_(host),
       id_(order.status.id()),
       options_(order.options),
       drain_((request.drain() || request.part_of_drain()) && !options_.dry_run()),
       driver_(host, id_),
-      cordon_settled_(!drain_ || request.cordoned()) {
+      cordon_settled_(!drain_ || request.cordoned()),
+      least_room_bytes_(terms.least_room_bytes) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
   driver_.attach(source_.emplace(host.hypervisor, order, group, driver_.wake()));
   *record_.mutable_status() = source_->status();
@@ -63,6 +64,8 @@ Outbound::Outbound(Host& host, const MigrationEntry& entry)
 void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool skip_if_silent) {
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
   const Status opened = open(destination, provisos);
+  on_record_ = opened.ok();
+  forbidden_ = !opened.ok() && destination.alive;
   const Result<std::shared_ptr<Carrier>> link = opened.ok() ? dial(destination) : opened;
   if (!opened.ok() || options_.dry_run()) {
     const Locked locked(host_.lock);
@@ -79,7 +82,10 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool 
       source_->tell(protocol::GiveUp{message_of(why), protocol::Conclusion::kRefused});
     source_->first_link_failed(why);
   }
-  driver_.plug_in(link.value_or(nullptr), [this]() REQUIRES(host_lock) { pass_fault_point(); });
+  driver_.plug_in(link.value_or(nullptr), [this]() REQUIRES(host_lock) {
+    check_room();
+    pass_fault_point();
+  });
   driver_.relink_with([this, destination] { return dial_again(destination); });
   driver_.run_to_end(record_, [this] { attend(); });
   {
@@ -94,7 +100,7 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool 
     settlement_.emplace(host_, record_, source_->rules());
     host_.lock.on_release([tables = source_->take_tables()] {});
     source_.reset();
-    host_.drains.erase(id_);
+    if (drain_) host_.drains.erase(host_.drains.find(id_));
   }
   options_.dry_run() ? late_redirects_.finish() : settle();
 }
@@ -255,6 +261,17 @@ void Outbound::check_refusal() {
   const bool may_have_ended =
       entry.ok() ? entry->outcome.has_value() : absl::IsUnavailable(entry.status());
   refusal_ = may_have_ended ? api::Migration::ABORTED : api::Migration::REFUSED;
+}
+
+// Drains that choose at the same moment see each other only here, before any frame is sent.
+void Outbound::check_room() {
+  if (least_room_bytes_ == 0 || !source_->admitted()) return;
+  if (source_->status().destination_free_bytes() >= std::exchange(least_room_bytes_, 0)) return;
+  crowded_ = true;
+  source_->tell(protocol::GiveUp{
+      fmt::format("{} has just taken other VMs, and another neighbour has more room",
+                  record_.status().destination()),
+      protocol::Conclusion::kRefused});
 }
 
 void Outbound::attend() {

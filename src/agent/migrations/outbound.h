@@ -16,19 +16,29 @@
 
 namespace caravan {
 
+// What a drain's plan asks of a migration, beyond its request.
+struct LegTerms {
+  uint64_t least_room_bytes = 0;  // If admission finds less, the offer is withdrawn.
+  bool in_order = false;          // The request names each VM once, in the order in which they go.
+};
+
 // A migration away from this host, from the command to its record in the registry. Thread-safe;
 // unless they say otherwise, call its methods without the lock.
 class Outbound {
  public:
   // From here on the group is busy. `run` takes the migration to its end, in the calling thread.
   Outbound(Host& host, const Source::Order& order, const Group& group,
-           const api::StartMigrationRequest& request) REQUIRES(host_lock);
+           const api::StartMigrationRequest& request, const LegTerms& terms) REQUIRES(host_lock);
   void run(const HostEntry& destination, const Provisos& provisos, bool skip_if_silent);
   // Likewise `settle`, for one that an earlier agent left.
   Outbound(Host& host, const MigrationEntry& entry) REQUIRES(host_lock);
   void settle();
 
   bool dry_run() const { return options_.dry_run(); }
+  bool is_on_record() const { return on_record_; }
+  // The registry has refused it, as it would any other on the same grounds.
+  bool was_forbidden() const { return forbidden_; }
+  bool found_it_crowded() const { return crowded_; }  // See LegTerms.
   api::Migration status() const { return board_.status(); }
   api::Migration next_status(const api::Migration& seen) const { return board_.next_status(seen); }
 
@@ -54,6 +64,7 @@ class Outbound {
   void report_forgotten() REQUIRES(host_lock);
   void attend();
   void check_refusal();
+  void check_room() REQUIRES(host_lock);
   Status close_rounds(uint32_t last);
 
   bool awaits_cordon(api::Migration::State end) REQUIRES(host_lock);
@@ -84,6 +95,10 @@ class Outbound {
   uint32_t rounds_closed_ = 0;     // Only the running thread uses it.
   int quarantined_on_record_ = 0;  // Likewise.
   std::atomic<bool> cancelled_ = false;
+  std::atomic<bool> on_record_ = false;
+  std::atomic<bool> forbidden_ = false;
+  std::atomic<bool> crowded_ = false;
+  uint64_t least_room_bytes_ GUARDED_BY(host_lock) = 0;  // Until admission.
   // The source's last status, if a cancel has ended it before the destination's word came. It is
   // set before the settlement begins.
   std::optional<api::Migration> unheard_end_;

@@ -7,6 +7,8 @@
 #include "base/release.h"
 #include "base/units.h"
 #include "control/client/unsettled.h"
+#include "plan/drain_plan.h"
+#include "proto/drain.grpc.pb.h"
 #include "registry/records/deletion.h"
 #include "registry/records/validation.h"
 #include "registry/store/doubt.h"
@@ -522,15 +524,41 @@ Result<api::Census> AgentClient::survey(const Names& staying) const {
 
 Result<api::Migration> AgentClient::start_migration(
     const api::StartMigrationRequest& request) const {
+  api::Migration started;
+  RETURN_IF_ERROR(
+      start([&](auto& context) { return stub_->StartMigration(&context, request, &started); },
+            request.id(), request.options().dry_run(), allowance_for()));
+  return sanitized(std::move(started));
+}
+
+Result<api::Drain> AgentClient::start_drain(const api::DrainOrder& order) const {
+  api::Drain started;
+  const auto call = [&](grpc::ClientContext& context) {
+    return api::Drains::NewStub(channel_)->StartDrain(&context, order, &started);
+  };
+  RETURN_IF_ERROR(start(call, order.id(), order.options().dry_run(),
+                        is_one_migration(order) ? allowance_for() : allowance_for(kWalkBytes)));
+  return sanitized(std::move(started));
+}
+
+Result<api::Drain> AgentClient::get_drain(const std::string& id) const {
+  api::Drain drain;
+  RETURN_IF_ERROR(ask([&](auto& context) {
+    return api::Drains::NewStub(channel_)->GetDrain(&context, to_request(id), &drain);
+  }));
+  return sanitized(std::move(drain));
+}
+
+Status AgentClient::start(const Call& call, const std::string& id, bool dry_run,
+                          Duration limit) const {
   RETURN_IF_ERROR(check_same_api(host_, version_));
   RETURN_IF_ERROR(connect());
   grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + allowance_for());
-  api::Migration started;
-  const grpc::Status status = stub_->StartMigration(&context, request, &started);
-  if (status.ok()) return sanitized(std::move(started));
-  if (!is_silence(status) || request.options().dry_run()) return explain(status);
-  const std::string what = request.id().empty() ? "" : ", " + request.id();
+  context.set_deadline(std::chrono::system_clock::now() + limit);
+  const grpc::Status status = call(context);
+  if (status.ok()) return ok();
+  if (!is_silence(status) || dry_run) return explain(status);
+  const std::string what = id.empty() ? "" : ", " + id;
   return unsettled(host_, fmt::format("{0} fell silent as it was asked to start a migration{1}, "
                                       "and may have done so; see `caravan migration list --host "
                                       "{0}`",

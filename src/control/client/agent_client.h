@@ -19,6 +19,10 @@
 #include "security/credentials.h"
 
 namespace caravan {
+namespace api {
+class Drain;
+class DrainOrder;
+}  // namespace api
 
 // One host's API (proto/agent.proto), with no way to hang. A question gets kAnswerTimeout. Work
 // gets what deadline.h allows, provided that the agent answers the channel's pings meanwhile. An
@@ -59,6 +63,7 @@ class AgentClient {
   Result<api::Host> get_host() const;
   Result<Vms> list_vms(const Names& names = {}) const;
   Result<api::VmList> find_copy(const std::string& vm) const;
+  Result<api::Drain> get_drain(const std::string& id) const;
   Status take_revocations(const std::string& pem) const;
   // Reports a migration's status for kAnswerTimeout, or until it is final or `on_status` is false.
   // OK if there was any.
@@ -105,6 +110,7 @@ class AgentClient {
   Result<api::Census> survey(const Names& staying) const;
   // If the call is lost on the way, the error `is_unsettled`.
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
+  Result<api::Drain> start_drain(const api::DrainOrder& order) const;  // Likewise.
   Result<api::Migration> cancel_migration(const std::string& id) const;
   Result<api::Migration> pause_migration(const std::string& id) const;
   Result<api::Migration> resume_migration(const std::string& id) const;
@@ -123,6 +129,7 @@ class AgentClient {
 
   grpc::Status send(const Call& call, Duration limit) const;
   Status ask(const Call& call) const;
+  Status start(const Call& call, const std::string& id, bool dry_run, Duration limit) const;
   Status work(const Call& call, Duration limit, Effect effect = Effect::kNone) const;
   // `limit` is for each wait that `call` has the watchdog time.
   Status stream(const StreamCall& call, Duration limit, Effect effect = Effect::kNone,

@@ -210,8 +210,13 @@ Result<api::Migration> send_start(const Client& client, const AgentClient& sourc
   if (request.id().empty() && !request.options().dry_run())
     request.set_id(migration_id(fresh_seed()));
   Result<api::Migration> started = source.start_migration(request);
-  if (!is_unsettled(started.status()) || !forestall_migration(client, request.id()).value_or(false))
-    return started;
+  RETURN_IF_ERROR(call_off_if_unsettled(client, source, request.id(), started.status()));
+  return started;
+}
+
+Status call_off_if_unsettled(const Client& client, const AgentClient& source, const std::string& id,
+                             const Status& start) {
+  if (!is_unsettled(start) || !forestall_migration(client, id).value_or(false)) return start;
   return error(Code::kDeadlineExceeded,
                "{} fell silent as it was asked to start a migration. That has been called off, so "
                "its VMs stay there",

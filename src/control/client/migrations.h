@@ -26,6 +26,9 @@ Result<api::Migration> show_or_forestall(const Client& client, const std::string
 // that is then forestalled if it can be. If it cannot, the error `is_unsettled`.
 Result<api::Migration> send_start(const Client& client, const AgentClient& source,
                                   api::StartMigrationRequest request);
+// The second half of that, for whatever else starts a migration of this id.
+Status call_off_if_unsettled(const Client& client, const AgentClient& source, const std::string& id,
+                             const Status& start);
 
 // Follows a migration from `status`, as `start_migration` or `show_migration` gave it, and returns
 // the last status. That is final unless `on_status`, which sees each one, returned false. The watch

@@ -128,8 +128,7 @@ TEST_F(UnreliableSourceTest, ASourceThatKeepsItsCopiesIsNotKnownToBeEmpty) {
 
 TEST_F(UnreliableSourceTest, ACensusWithAShareOfNoPoolIsAnError) {
   UnreliableAgent agent(0);
-  serve_as_a(agent);
-  EXPECT_THAT(place_drain(client_, {.source = "a"}), FailsWith(Code::kInternal, "pool 1"));
+  EXPECT_THAT(serve_as_a(agent).survey({}), FailsWith(Code::kInternal, "pool 1"));
 }
 
 }  // namespace

@@ -17,14 +17,7 @@ using api::Migration;
 Result<std::vector<std::string>> inbound_migrations(const Client& client, const std::string& host) {
   constexpr Duration kRefusalTime = 3s;
   for (const Instant began = Clock::now();; std::this_thread::sleep_for(100ms)) {
-    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
-    std::vector<std::string> ids;
-    for (const MigrationEntry& entry : open) {
-      const Migration& status = entry.record.status();
-      // A source that is silent may only be standing still.
-      if (status.destination() == host && !entry.outcome && !is_round(status.id()))
-        ids.push_back(status.id());
-    }
+    ASSIGN_OR_RETURN(std::vector<std::string> ids, migrations_bound_for(client, host));
     if (ids.empty() || Clock::now() - began > kRefusalTime) return ids;
   }
 }
@@ -98,6 +91,19 @@ Result<Remains> look_once(const Client& client, const AgentClient& agent,
 }
 
 }  // namespace
+
+Result<std::vector<std::string>> migrations_bound_for(const Client& client,
+                                                      const std::string& host) {
+  ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+  std::vector<std::string> ids;
+  for (const MigrationEntry& entry : open) {
+    const Migration& status = entry.record.status();
+    // A source that is silent may only be standing still.
+    if (status.destination() == host && !entry.outcome && !is_round(status.id()))
+      ids.push_back(status.id());
+  }
+  return ids;
+}
 
 Result<Remains> look_for_remains(const Client& client, const AgentClient& agent,
                                  const std::vector<std::string>& moved) {

@@ -20,6 +20,10 @@ struct Remains {
   bool empty = false;
 };
 
+// The ids of those that may yet bring it VMs.
+Result<std::vector<std::string>> migrations_bound_for(const Client& client,
+                                                      const std::string& host);
+
 // Only its own agent can call a host empty. One that is silent, or has yet to act on a commit, is
 // given a few seconds, and then this fails.
 Result<Remains> look_for_remains(const Client& client, const AgentClient& agent,

@@ -19,8 +19,6 @@ constexpr const char* kDeletions = "/caravan/rules/~deletions";
 // A proviso that has a new value after each new rule or change of labels.
 constexpr const char* kEdition = "edition";
 
-std::string turn_proviso(const std::string& host) { return "turn/" + host; }
-
 Result<std::string> read_edition(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(keys::proviso(kEdition))}));
   return found.value_of(keys::proviso(kEdition));
@@ -232,7 +230,9 @@ Result<RuleMap> read_rule_map(const Client& client, const std::string& host) {
 }
 
 Result<bool> Clearance::stands() const {
-  for (const LeasedKey* const each : {turn.get(), source_turn.get()}) {
+  std::vector<const LeasedKey*> all = {source_turn.get()};
+  for (const auto& turn : turns) all.push_back(turn.get());
+  for (const LeasedKey* const each : all) {
     if (each == nullptr) continue;
     ASSIGN_OR_RETURN(const bool unbroken, each->is_unbroken());
     if (!unbroken) return false;
@@ -254,37 +254,43 @@ Status check_not_given_up(const GivenUp& given_up) {
 // Turns are taken in the order of the hosts' names, so that no two commands wait for each other.
 Result<Clearance> ask_clearance(const Client& client, const std::string& source,
                                 const std::function<Bindings(Bindings)>& movers,
-                                const std::string& destination, const GivenUp& given_up) {
+                                const std::vector<std::string>& destinations,
+                                const GivenUp& given_up) {
   Store& store = client.store();
   const std::string edition = keys::proviso(kEdition);
   ASSIGN_OR_RETURN(const Snapshot first,
                    store.read({KeyRange::only(edition), KeyRange::under(keys::rule())}));
   if (names_under(first, keys::rule()).empty())
     return Clearance{.provisos = {{kEdition, first.value_of(edition)}}};
-  for (bool both = false;; both = true) {
+  for (std::set<std::string> hosts = {source};;
+       hosts.insert(destinations.begin(), destinations.end())) {
     Clearance clearance;
-    if (both && destination < source) {
-      ASSIGN_OR_RETURN(clearance.turn, await_turn(store, destination, given_up));
+    for (const std::string& host : hosts) {
+      std::unique_ptr<LeasedKey>& turn =
+          host == source ? clearance.source_turn : clearance.turns.emplace_back();
+      ASSIGN_OR_RETURN(turn, await_turn(store, host, given_up));
+      clearance.provisos[turn_proviso(host)] = turn->proof();
     }
-    ASSIGN_OR_RETURN(clearance.source_turn, await_turn(store, source, given_up));
-    if (both && destination > source) {
-      ASSIGN_OR_RETURN(clearance.turn, await_turn(store, destination, given_up));
-    }
-    clearance.provisos[turn_proviso(source)] = clearance.source_turn->proof();
-    if (clearance.turn) clearance.provisos[turn_proviso(destination)] = clearance.turn->proof();
     ASSIGN_OR_RETURN(clearance.provisos[kEdition], read_edition(store));
-    bool concerns_destination = false;
     const auto find = [&](bool without_lost) -> Result<std::string> {
       ASSIGN_OR_RETURN(const RuleMap here, map_host(client, source, without_lost));
-      const Bindings group = movers(here.on(source));
-      concerns_destination = !group.empty() && !destination.empty();
-      const std::string held = why_held(group);
-      if (!held.empty() || !concerns_destination || !both) return held;
-      ASSIGN_OR_RETURN(const RuleMap there, map_host(client, destination, without_lost));
-      return there.why_barred(group, destination);
+      clearance.movers = movers(here.on(source));
+      clearance.obstacle = why_held(clearance.movers);
+      clearance.rules = {};
+      clearance.rules.add(source, clearance.movers);
+      std::string any = clearance.obstacle;
+      for (const std::string& host : hosts) {
+        if (host == source) continue;
+        ASSIGN_OR_RETURN(const RuleMap there, map_host(client, host, without_lost));
+        clearance.rules.add(host, there.on(host));
+        any += clearance.obstacle_to(host);
+      }
+      return any;
     };
-    ASSIGN_OR_RETURN(clearance.obstacle, obstacle_of_the_living(find));
-    if (!clearance.obstacle.empty() || !concerns_destination || both) return clearance;
+    RETURN_IF_ERROR(obstacle_of_the_living(find).status());
+    if (!clearance.obstacle.empty() || clearance.movers.empty() || destinations.empty() ||
+        hosts.size() > 1)
+      return clearance;
   }
 }
 
@@ -292,7 +298,7 @@ Result<Clearance> ask_clearance(const Client& client, const Bindings& group,
                                 const std::string& host) {
   Clearance clearance;
   if (group.empty()) return clearance;
-  ASSIGN_OR_RETURN(clearance.turn, await_turn(client.store(), host));
+  ASSIGN_OR_RETURN(clearance.turns.emplace_back(), await_turn(client.store(), host));
   const auto find = [&](bool without_lost) -> Result<std::string> {
     ASSIGN_OR_RETURN(const RuleMap there, map_host(client, host, without_lost));
     return there.why_barred(group, host);

@@ -45,11 +45,17 @@ Result<RuleMap> read_rule_map(const Client& client, const std::string& host);
 // not leave between being made and being labelled. Keep it until the migration, or the VMs and
 // their labels, are in etcd.
 struct Clearance {
-  std::string obstacle;                    // Empty if they may.
-  std::unique_ptr<LeasedKey> turn;         // At the host that they come to.
-  std::unique_ptr<LeasedKey> source_turn;  // At the one that they leave.
+  std::string obstacle;                           // Empty if they may.
+  std::vector<std::unique_ptr<LeasedKey>> turns;  // At the hosts that they may come to.
+  std::unique_ptr<LeasedKey> source_turn;         // At the one that they leave.
   Provisos provisos;  // For a migration: its turns, and the edition of the rules that it has read.
+  Bindings movers;
+  RuleMap rules;  // The movers at their host, and all VMs of the hosts that they may come to.
 
+  // `obstacle`, or else why the movers may not come to that host.
+  std::string obstacle_to(const std::string& host) const {
+    return obstacle.empty() ? rules.why_barred(movers, host) : obstacle;
+  }
   // False if this process has stood still for long enough to lose a turn. Then ask again.
   Result<bool> stands() const;
   // False if rules or labels have been put in force since. Then ask again too.
@@ -63,9 +69,10 @@ Status check_not_given_up(const GivenUp& given_up);
 // For new VMs.
 Result<Clearance> ask_clearance(const Client& client, const Bindings& group,
                                 const std::string& host);
-// For those VMs of `source` that `movers` picks.
+// For those VMs of `source` that `movers` picks. The obstacle is one that keeps them there.
 Result<Clearance> ask_clearance(const Client& client, const std::string& source,
                                 const std::function<Bindings(Bindings)>& movers,
-                                const std::string& destination, const GivenUp& given_up);
+                                const std::vector<std::string>& destinations,
+                                const GivenUp& given_up);
 
 }  // namespace caravan

@@ -58,14 +58,6 @@ Migration cancel_and_await(const Client& client, Migration last, const OnStatus&
   return last;
 }
 
-Resolution verdict_on(const Migration& status) {
-  if (status.state() == Migration::REFUSED) return Resolution::kRefused;
-  if (status.state() == Migration::ABORTED) return Resolution::kAborted;
-  if (status.quarantined_vms_size() + status.resolved_vms_size() + status.missing_vms_size() > 0)
-    return Resolution::kDamaged;
-  return is_final(status) ? Resolution::kDone : Resolution::kUnsettled;
-}
-
 bool may_have_harmed_vms(const Status& error) {
   return absl::IsDataLoss(error) || is_unsettled(error);
 }

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "control/client/client.h"
+#include "plan/fate.h"
 
 namespace caravan {
 
@@ -34,8 +35,6 @@ api::Migration await_end(const Client& client, api::Migration last, const Patien
 api::Migration cancel_and_await(const Client& client, api::Migration last,
                                 const OnStatus& on_status = {});
 
-enum class Resolution { kDone, kRefused, kAborted, kDamaged, kUnsettled };
-Resolution verdict_on(const api::Migration& status);
 // DATA_LOSS if it has left VMs in quarantine or missing. An error that `is_unsettled` if it has not
 // ended. Copies that an operator has revived or discarded are no longer its concern.
 Status check_ended_safely(const api::Migration& status);

@@ -35,6 +35,20 @@ Mix::Part part_on(const std::string& host, const Doubling::Group& group, const D
 
 }  // namespace
 
+void add_doubling(Doublings& doublings, Doubling next) {
+  const auto whole = std::ranges::find_if(doublings, [&](const Doubling& earlier) {
+    return earlier.brought.home == next.brought.home &&
+           std::ranges::includes(earlier.brought.hosts | std::views::keys,
+                                 next.brought.hosts | std::views::keys);
+  });
+  if (whole != doublings.end() && !next.brought.hosts.empty()) {
+    next.brought = whole->brought;
+    std::erase_if(next.found.hosts,
+                  [&](const auto& vm) { return next.brought.hosts.contains(vm.first); });
+  }
+  doublings.push_back(std::move(next));
+}
+
 Mixes mixes_of(const Doublings& doublings) {
   Mixes mixes;
   for (const auto& [brought, found] : doublings | std::views::reverse) {

@@ -26,6 +26,9 @@ struct Doubling {
 };
 using Doublings = std::vector<Doubling>;  // The oldest first.
 
+// A host that is split has fewer VMs for each of its drains. They all bring parts of one group.
+void add_doubling(Doublings& doublings, Doubling next);
+
 // A host that has VMs of both groups of a doubling.
 struct Mix {
   struct Part {

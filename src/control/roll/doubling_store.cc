@@ -157,7 +157,7 @@ Doublings doublings_of(const Notes& notes, const RecordsByName& records) {
   };
   Doublings doublings;
   for (const auto& [key, note] : notes)
-    doublings.push_back({group_of(note.brought()), group_of(note.found())});
+    add_doubling(doublings, {group_of(note.brought()), group_of(note.found())});
   return doublings;
 }
 

@@ -223,8 +223,29 @@ class DryRun {
       add_move(step, {name, member.destination(), names_in(group), /*drain=*/true})
           .set_tight(member.tight());
     }
+    Status placed = step.moves.empty() ? scatter(step, name) : ok();
     drains_ms_ += step.moves.empty() ? sending_ms(group, {}) : step.ends_ms - now_ms_;
-    return step.moves.empty() ? error(Code::kResourceExhausted, "no room") : ok();
+    return placed;
+  }
+
+  Status scatter(Step& step, const std::string& name) {
+    const auto hosts = step.site->fleet | std::views::values;
+    RuleMap rules = rules_;
+    for (const std::string& guest : names_in(step.site->groups[name])) {
+      for (const Binding& binding : rules_.on(name)) {
+        if (guests_[guest].bound.contains(binding.vm))
+          rules.add(name, {{guest, binding.rule, binding.kind}});
+      }
+    }
+    const SiteView view(name, {hosts.begin(), hosts.end()}, std::move(rules));
+    const DrainPlan plan = plan_for_roll(step.site->groups[name], view);
+    for (const Leg& leg : plan.legs) {
+      note_doubling(*step.site, name, leg.host);
+      auto& shown = add_move(step, {name, leg.host, {leg.vms.begin(), leg.vms.end()}});
+      shown.set_tight(leg.tight);
+      shown.set_part(plan.legs.size() > 1);
+    }
+    return plan.legs.empty() ? why_stranded(view, plan) : ok();
   }
 
   static void note_doubling(Site& site, const std::string& source, const std::string& destination) {
@@ -339,10 +360,11 @@ class DryRun {
     std::set<std::string> not_refilled;
     for (const Site& site : sites_) {
       for (const RollHost& host : site.roll.hosts()) {
-        if (host.step() == RollHost::SKIPPED) {
+        if (host.step() == RollHost::SKIPPED && !why_held(rules_.on(host.name())).empty()) {
           forecast_.add_skipped(host.name());
         } else if (host.step() != RollHost::DONE) {
           forecast_.add_stranded(host.name());
+          (*forecast_.mutable_why_stranded())[host.name()] = host.reason();
         } else {
           ++done;
         }

@@ -13,6 +13,7 @@
 #include "control/client/parallel.h"
 #include "control/client/templates.h"
 #include "control/placement/drain.h"
+#include "control/placement/order.h"
 #include "control/placement/polling.h"
 #include "control/placement/remains.h"
 #include "control/roll/cordon.h"
@@ -20,6 +21,7 @@
 #include "control/roll/hook.h"
 #include "control/roll/roll.h"
 #include "control/roll/roll_store.h"
+#include "control/roll/schedule.h"
 #include "registry/records/keys.h"
 #include "registry/records/template_tag.h"
 #include "registry/records/validation.h"
@@ -200,17 +202,47 @@ Status HostTask::check_in_charge() const {
 }
 
 Status HostTask::drain() const {
-  const auto start = [&](const DrainOrder& given) -> Result<api::Migration> {
-    DrainOrder order = given;
-    order.before_start = [&](api::StartMigrationRequest& request) {
-      RETURN_IF_ERROR(note_doubling(client, roll, host.name(), request.destination()));
-      return given.before_start(request);
-    };
-    if (!host.destination().empty()) return offer_drain(client, order, host.destination());
-    ASSIGN_OR_RETURN(const PlacedDrain placed, place_drain(client, order));
-    return placed.migrations.front();
-  };
-  return moves.carry_out(host.name(), options().migration(), start);
+  if (host.destination().empty()) return scatter();
+  return send_away(request_to_drain(host.destination(), {}, options().migration()));
+}
+
+// One group at a time, so that the roll's record names the one migration that may be under way.
+Status HostTask::scatter() const {
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
+  ASSIGN_OR_RETURN(const api::Host self, agent.get_host());
+  ASSIGN_OR_RETURN(api::Census rest, agent.survey({}));
+  ASSIGN_OR_RETURN(const std::vector<api::Host> neighbours, read_neighbours(client, self));
+  ASSIGN_OR_RETURN(RuleMap rules, read_rule_map(client));
+  SiteView site(host.name(), neighbours, std::move(rules));
+  Status refusal;
+  while (!rest.guests().empty()) {
+    const DrainPlan plan = plan_for_roll(rest, site);
+    if (plan.legs.empty()) return refusal.ok() ? why_stranded(site, plan) : refusal;
+    const Leg& leg = plan.legs.front();
+    api::StartMigrationRequest request = request_to_drain(leg.host, {}, options().migration());
+    if (plan.legs.size() > 1) {
+      request.set_drain(false);
+      request.set_part_of_drain(true);
+      request.mutable_vms()->Assign(leg.vms.begin(), leg.vms.end());
+    }
+    request.set_skip_if_silent(!leg.only_choice);
+    const api::Census part = part_of(rest, VmNames(leg.vms.begin(), leg.vms.end()));
+    if (Status sent = send_away(request); absl::IsFailedPrecondition(sent)) {
+      site.note_refusal(leg.host, SiteView::Refusal::kOfAnything, part, message_of(sent));
+      refusal = std::move(sent);
+    } else {
+      RETURN_IF_ERROR(sent);
+      site.note_arrival(leg.host, part);
+      ASSIGN_OR_RETURN(rest, agent.survey({}));
+    }
+  }
+  return ok();
+}
+
+Status HostTask::send_away(const api::StartMigrationRequest& request) const {
+  return moves.carry_out(host.name(), request, [&] {
+    return note_doubling(client, roll, host.name(), request.destination());
+  });
 }
 
 Status HostTask::refill() const {
@@ -241,10 +273,7 @@ Status HostTask::move(const std::vector<std::string>& vms, const std::string& fr
   request.set_destination(to);
   request.mutable_vms()->Assign(vms.begin(), vms.end());
   *request.mutable_options() = options().migration();
-  return moves.carry_out(from, request.options(), [&](const DrainOrder& order) {
-    return start_migration(client, from, request, /*ignore_rules=*/false, order.given_up,
-                           order.before_start);
-  });
+  return moves.carry_out(from, request);
 }
 
 // Empty if it is back, and otherwise how it is not.

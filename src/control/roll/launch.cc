@@ -14,7 +14,8 @@ namespace {
 constexpr size_t kRollsKept = 100;
 
 auto purpose_of(const api::RollOptions& options) {
-  return std::pair(options.exec(), Labels(options.selector().begin(), options.selector().end()));
+  return std::tuple(options.exec(), options.check(),
+                    Labels(options.selector().begin(), options.selector().end()));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/testing.h"
 #include "control/roll/forecast.h"
+#include "control/roll/schedule.h"
 #include "plan/testing.h"
 
 namespace caravan {
@@ -101,12 +102,13 @@ class Trial {
   }
 
   Doublings doublings() const {
-    Doublings now = doublings_;
-    for (auto& [brought, found] : now) {
-      for (Doubling::Group* const group : {&brought, &found}) {
+    Doublings now;
+    for (Doubling doubling : doublings_) {
+      for (Doubling::Group* const group : {&doubling.brought, &doubling.found}) {
         std::erase_if(group->hosts, [&](const auto& vm) { return !vms_.contains(vm.first); });
         for (auto& [name, host] : group->hosts) host = vms_.at(name).host;
       }
+      add_doubling(now, std::move(doubling));
     }
     return now;
   }
@@ -198,8 +200,20 @@ class Trial {
       for (const std::string& vm : vms_on(name)) group.hosts[vm] = name;
       return group;
     };
-    doublings_.push_back({group_on(host.name()), group_on(host.destination())});
-    return vms_on(host.name()).empty() || move(vms_on(host.name()), host.destination());
+    const VmNames all = vms_on(host.name());
+    if (all.empty()) return true;
+    std::vector<Leg> legs = {{host.destination(), {all.begin(), all.end()}}};
+    if (host.destination().empty()) {
+      std::vector<api::Host> site;
+      std::ranges::copy_if(fleet_ | std::views::values, std::back_inserter(site), [&](auto& other) {
+        return site_of(other) == site_of(fleet_.at(host.name()));
+      });
+      legs = plan_for_roll(surveys_.at(host.name()), {host.name(), site}).legs;
+    }
+    return !legs.empty() && std::ranges::all_of(legs, [&](const Leg& leg) {
+      doublings_.push_back({group_on(host.name()), group_on(leg.host)});
+      return move({leg.vms.begin(), leg.vms.end()}, leg.host);
+    });
   }
 
   bool refill(const RollHost& host) {

@@ -47,6 +47,9 @@ void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t n
     // Another attempt might find the host empty, and nobody would hear of this.
     release(host);
     end_turn(host, RollHost::FAILED, message_of(result), now_ms);
+  } else if (absl::IsResourceExhausted(result) && host.destination().empty()) {
+    release(host);  // No retry would help, and the other sites need not halt for it.
+    end_turn(host, RollHost::SKIPPED, message_of(result), now_ms);
   } else if (!result.ok()) {
     fail_attempt(roll.options(), host, message_of(result), now_ms);
   } else if (roll.options().exec().empty()) {

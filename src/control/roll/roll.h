@@ -117,6 +117,9 @@ Status resume_roll(api::Roll& roll);
 Status cancel_roll(api::Roll& roll, const std::string& by);
 // Gives stuck hosts a new turn, hook included. No names means all that failed or were skipped.
 Status retry_hosts(api::Roll& roll, const std::vector<std::string>& names, int64_t now_ms);
+// Gives them no turn, unless they are retried. They must be in service.
+Status skip_hosts(api::Roll& roll, const std::vector<std::string>& names, const std::string& by,
+                  int64_t now_ms);
 // Takes their hooks as done, and goes on to wait for their return.
 Status accept_hosts(api::Roll& roll, const std::vector<std::string>& names);
 

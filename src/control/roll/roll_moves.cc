@@ -85,20 +85,22 @@ Status RollMoves::check_accounted_for() const {
                                id_, source_, fmt::join(unknown_vms_, ", ")));
 }
 
-Status RollMoves::carry_out(const std::string& source, const api::MigrationOptions& options,
-                            const std::function<Result<Migration>(const DrainOrder&)>& start) {
+Status RollMoves::carry_out(const std::string& source, const api::StartMigrationRequest& request,
+                            const std::function<Status()>& prepare) {
+  const api::MigrationOptions& options = request.options();
   std::string id;
-  DrainOrder order{.source = source, .options = options};
-  order.given_up = [this, deadline = time_limit_for(options)] {
+  const GivenUp given_up = [this, deadline = time_limit_for(options)] {
     return directive_ != Directive::kGoOn || (deadline && Clock::now() > *deadline);
   };
-  order.before_start = [&](api::StartMigrationRequest& request) {
+  const BeforeStart before_start = [&](api::StartMigrationRequest& offer) {
+    RETURN_IF_ERROR(prepare());
     RETURN_IF_ERROR(finish_earlier(options));
-    RETURN_IF_ERROR(announce(source, request));
-    id = request.id();
+    RETURN_IF_ERROR(announce(source, offer));
+    id = offer.id();
     return ok();
   };
-  Result<Migration> status = start(order);
+  Result<Migration> status =
+      start_migration(client_, source, request, /*ignore_rules=*/false, given_up, before_start);
   if (status.ok() && status->id() == id) {
     status = see_through(*status, Whose::kOwn, options);
   } else if (!has_seen_the_end()) {
@@ -215,7 +217,7 @@ Result<Migration> RollMoves::see_through(Migration status, Whose whose,
     say(message_of(check_ended_safely(status)));
   }
   if (whose == Whose::kAnothers) return status;
-  destination_ = status.destination();
+  if (status.state() != Migration::REFUSED) destinations_.insert(status.destination());
   const MutexLock lock(mutex_);
   ended_ = is_final(status);
   accounted_for_ = status.state() != Migration::ABORTED;

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,15 +41,15 @@ class RollMoves {
   Status finish_earlier(const api::MigrationOptions& options);
   // An error that `is_unsettled` if the latest look left the fate of such VMs open.
   Status check_accounted_for() const;
-  // OK if the migration that `start` makes has committed, and ABORTED if it has aborted. `start`
-  // must pass its argument on, and may be refused any number of times first.
-  Status carry_out(const std::string& source, const api::MigrationOptions& options,
-                   const std::function<Result<api::Migration>(const DrainOrder&)>& start);
+  // OK if the migration has committed, and ABORTED if it has aborted. `prepare` comes just before
+  // each offer.
+  Status carry_out(const std::string& source, const api::StartMigrationRequest& request,
+                   const std::function<Status()>& prepare = ok);
   // Waits until no migration of anybody's can take VMs from the host or bring it any. It cancels
   // none.
   Status await_quiet(const api::MigrationOptions& options);
-  // Of the latest of the roll's own that it has followed.
-  const std::string& destination() const { return destination_; }
+  // Of those of the roll's own that it has followed.
+  const std::set<std::string>& destinations() const { return destinations_; }
 
   // The runner calls these, in its thread. The first puts into the host's record what is to be
   // stored, and the second follows once a record has been.
@@ -75,7 +76,7 @@ class RollMoves {
   const std::atomic<Directive>& directive_;
   Notifier& runner_;
   Notifier stored_;
-  std::string destination_;
+  std::set<std::string> destinations_;
 
   mutable Mutex mutex_;
   std::string id_ GUARDED_BY(mutex_);  // Of the latest of the roll's own.

@@ -188,7 +188,9 @@ class Runner {
     if (!options_.hook || plan_of(roll) == plan_) return ok();
     api::Roll amended = options_.roll;
     *amended.mutable_options() = roll.options();
-    if (plan_of(amended) == plan_of(roll) && roll.options().exec() == *options_.hook) return ok();
+    if (plan_of(amended) == plan_of(roll) && roll.options().exec() == *options_.hook &&
+        roll.options().check() == options_.check)
+      return ok();
     return error(Code::kDataLoss, "another operator has rewritten the hosts or the hook of roll {}",
                  roll.id());
   }
@@ -211,8 +213,9 @@ class Runner {
         member.clear_migration_source();
       }
       // The next turn may come before the rules are read again.
-      if (ending.step == RollHost::DRAINING && ending.result.ok() && ending.seen.size() > 1)
+      if (ending.step == RollHost::DRAINING && ending.result.ok() && ending.seen.size() == 2)
         view_.rules.move_all(name, ending.seen.back().name());
+      if (ending.seen.size() > 2) view_.doubt_rules();
       // Its hook was not started, so it is as if the drain had ended so.
       if (ending.step == RollHost::DRAINING && member.step() == RollHost::SERVICING)
         member.set_step(RollHost::DRAINING);
@@ -227,11 +230,11 @@ class Runner {
       // One who leaves records only how hooks ended. The next runner does the other steps again.
       if (ending.put_off || (leaving && ending.step != RollHost::SERVICING)) continue;
       end_step(next, view_.fleet.at(name), ending.result, unix_ms());
+      if (!ending.result.ok())
+        member.mutable_hook_output()->Assign(ending.hook_output.begin(), ending.hook_output.end());
       if (ending.step != RollHost::SERVICING) continue;
       member.set_hook_began_unix_ms(ending.hook_began_ms);
       member.set_hook_ended_unix_ms(ending.hook_ended_ms);
-      if (!ending.result.ok())
-        member.mutable_hook_output()->Assign(ending.hook_output.begin(), ending.hook_output.end());
     }
     for (const std::string& name : view_.deleted) excuse_deleted(next, name, unix_ms());
     note_cordons(next);
@@ -357,11 +360,25 @@ class Runner {
     return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
   }
 
-  static Ending await_return(const HostTask& task) {
+  // An operator who has accepted a host has checked it.
+  Ending await_return(const HostTask& task) const {
     Ending ending{RollHost::RETURNING};
     HostTask noting = task;
     noting.options = [&] { return ending.judged_by.emplace(task.options()); };
     ending.result = noting.await_return();
+    if (!ending.result.ok() || task.options().check().empty() ||
+        task.host.hook_ended_unix_ms() == 0)
+      return ending;
+    if (options_.check.empty())
+      return {ending.step, error(Code::kCancelled, "its check was not run")};
+    const std::string& host = task.host.name();
+    auto [result, lines] = run_hook(
+        options_.check, host, [&] { return hook_timeout(task.options()); },
+        [&](const std::string& line) { options_.log.quote_hook(host, line); });
+    if (result.ok()) return ending;
+    ending.result = error(Code::kFailedPrecondition, "it is back, but has failed its check: {}",
+                          message_of(result));
+    ending.hook_output = std::move(lines);
     return ending;
   }
 
@@ -378,9 +395,9 @@ class Runner {
     if (draining && ending.result.ok() && task.options().expect_restart())
       ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
     // Placement may have chosen it.
-    if (draining)
-      involved.push_back(host.destination().empty() ? task.moves.destination()
-                                                    : host.destination());
+    if (draining) involved.push_back(host.destination());
+    if (draining && host.destination().empty())
+      std::ranges::copy(task.moves.destinations(), std::back_inserter(involved));
     for (const std::string& name : involved) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())

@@ -20,6 +20,7 @@ struct RunnerOptions {
   // Once set, nothing new begins, and the runner returns when its hooks have ended.
   const std::atomic<bool>& leaving;
   RollLog& log;
+  std::string check;  // Never taken from etcd either.
 };
 
 // Runs the roll until it is over, or stands by for as long as another process does. Any number of

@@ -162,7 +162,19 @@ class Site {
     if ((!best || best->turn.tight) && waits_for_surveys(due_)) return std::nullopt;
     if (best) return best->turn;
     if (due_.empty()) return std::nullopt;
-    return Turn{emptiest_first().front().name()};
+    const std::vector<Member> hosts = emptiest_first();
+    const auto first = hosts | std::views::take(kLookAhead);
+    const auto found = std::ranges::find_if(first, std::bind_front(&Site::can_be_split, this));
+    return Turn{(found != first.end() ? *found : hosts.front()).name()};
+  }
+
+  bool can_be_split(const Member& due) const {
+    std::vector<api::Host> others;
+    for (const std::vector<Member>* const members : {&spares_, &occupied_}) {
+      for (const Member& other : *members) others.push_back(*other.host);
+    }
+    return !survey_of(due).guests().empty() &&
+           !plan_for_roll(survey_of(due), {due.name(), others, givens_->rules}).legs.empty();
   }
 
   // A spare to which a drain has failed gets one more try, if there is nothing else to wait for.
@@ -331,6 +343,22 @@ std::vector<Site> sites_of(const Givens& givens, int64_t now_ms) {
 }
 
 }  // namespace
+
+DrainPlan plan_for_roll(const api::Census& group, const SiteView& site) {
+  api::DrainOrder order;
+  if (DrainPlan whole = plan_drain(order, group, site); !whole.legs.empty()) return whole;
+  order.set_split(true);
+  return plan_drain(order, group, site);
+}
+
+Status why_stranded(const SiteView& site, const DrainPlan& plan) {
+  const bool may_change = std::ranges::any_of(plan.placement.candidates(), [&](const auto& each) {
+    const api::Host& host = site.host(each.host());
+    return !takes_vms(host) || host.frames_reserved() > 0;
+  });
+  return {may_change ? Code::kFailedPrecondition : Code::kResourceExhausted,
+          why_none_fits(site.source(), plan.placement)};
+}
 
 bool is_held(const RuleMap& rules, const std::string& host, const VmNames& vms) {
   Bindings bound = rules.on(host);

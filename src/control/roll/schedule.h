@@ -10,12 +10,14 @@
 // So does that of a host which an operator has cordoned, since it leaves no spare.
 //
 // Only a site that cannot go on otherwise doubles two groups up on one host, which makes a spare.
-// When the site is through, a group that is still mixed refills the spare that is left over.
+// If no group fits beside another, one is split among several hosts. When the site is through,
+// refills part the groups that are still mixed, and put a split one together again.
 
 #include <string>
 #include <vector>
 
 #include "control/roll/roll.h"
+#include "plan/drain_plan.h"
 
 namespace caravan {
 
@@ -23,8 +25,8 @@ struct Turn {
   enum class Kind { kDrain, kRefill };
 
   std::string host;
-  // Empty if the host has no VMs, or if they seem to fit nowhere and waiting cannot help. Then
-  // placement has the last word.
+  // Empty if the host has no VMs, or if they seem to fit on no one host and waiting cannot help.
+  // Then `plan_for_roll` has the last word.
   std::string destination;
   Kind kind = Kind::kDrain;
   bool tight = false;  // The VMs are expected to outgrow the destination.
@@ -43,6 +45,11 @@ struct Turns {
 inline constexpr int64_t kMostTurnsAtOnce = 128;
 Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms,
                  const Surveys* surveys = nullptr, const MixFinder& find_mixes = {});
+
+// Where a host's VMs go if its turn names no destination. They are split only if they must be.
+DrainPlan plan_for_roll(const api::Census& group, const SiteView& site);
+// For such a plan that has no legs. RESOURCE_EXHAUSTED if waiting for a neighbour would not help.
+Status why_stranded(const SiteView& site, const DrainPlan& plan);
 
 // Whether a rule keeps one of these VMs on `host`.
 bool is_held(const RuleMap& rules, const std::string& host, const VmNames& vms);

@@ -170,8 +170,16 @@ TEST_F(Schedule, DoesNotForecastAWindowThatThisMachineCannotRead) {
               FailsWith(Code::kInvalidArgument, "Nowhere/Land"));
 }
 
-TEST_F(Schedule, ServicesNoHostOfASiteWhereNoneFitsOnAnother) {
+TEST_F(Schedule, SplitsOneHostOfASiteWhereNoneFitsOnAnother) {
   for (const char* name : {"h0", "h1", "h2"}) add_surveyed(name, 6);
+  const api::RollForecast plan = play();
+  EXPECT_EQ(plan.hosts_serviced(), 3);
+  EXPECT_EQ(plan.most_vms_after(), 12);
+  EXPECT_THAT(plan.not_refilled(), IsEmpty());
+}
+
+TEST_F(Schedule, ServicesNoHostOfASiteWhereNoneFitsOnAllOthers) {
+  for (const char* name : {"h0", "h1", "h2"}) add_surveyed(name, 7);
   EXPECT_THAT(play().stranded(), ElementsAre("h0", "h1", "h2"));
   EXPECT_TRUE(is_futile(play()));
 }

@@ -86,6 +86,24 @@ Status retry_hosts(Roll& roll, const std::vector<std::string>& names, int64_t no
   return ok();
 }
 
+Status skip_hosts(Roll& roll, const std::vector<std::string>& names, const std::string& by,
+                  int64_t now_ms) {
+  RETURN_IF_ERROR(check_not_ended(roll));
+  for (const std::string& name : names) {
+    RollHost* const host = find_host(roll, name);
+    if (host == nullptr) return invalid("{} is no host of roll {}", name, roll.id());
+    if (host->cordoned() || (host->step() != RollHost::PENDING && !is_stuck(*host))) {
+      return error(Code::kFailedPrecondition,
+                   "{0} cannot be skipped, since its turn has come; see `caravan fleet status {1}`",
+                   name, roll.id());
+    }
+    end_turn(*host, RollHost::SKIPPED, "skipped by " + by, now_ms);
+  }
+  roll.set_failures_forgiven(
+      std::min(roll.failures_forgiven(), count_hosts(roll, RollHost::FAILED)));
+  return ok();
+}
+
 Status accept_hosts(Roll& roll, const std::vector<std::string>& names) {
   RETURN_IF_ERROR(check_not_ended(roll));
   for (const std::string& name : names) {

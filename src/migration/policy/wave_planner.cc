@@ -27,9 +27,14 @@ std::unique_ptr<Planner> make_wave_planner(Mode mode, bool commit_each) {
   return std::make_unique<WavePlanner>(mode, commit_each);
 }
 
-WavePlanner::WavePlanner(Mode mode, bool commit_each)
+std::unique_ptr<Planner> make_orderly_planner(Mode mode, bool commit_each) {
+  return std::make_unique<WavePlanner>(mode, commit_each, /*in_order=*/true);
+}
+
+WavePlanner::WavePlanner(Mode mode, bool commit_each, bool in_order)
     : asked_(mode),
       commit_each_(commit_each),
+      in_order_(in_order),
       mode_(mode == Options::AUTO ? Options::PRECOPY : mode) {}
 
 Guests WavePlanner::review(const Situation& now) {
@@ -108,6 +113,7 @@ void WavePlanner::form_line(const Situation& now) {
   const bool singly = commit_each_ && mode_ != Options::POSTCOPY;
   Guests early = singly ? line_ : mode_ == Options::RELAY ? lendable(now, line_) : Guests{};
   early_ = early.size();
+  if (singly && in_order_) return;
 
   PerGuest<double> rank(now.guests.size(), std::numeric_limits<double>::lowest());
   for (const GuestIndex guest : early) rank[guest] = urgency(now, guest);

@@ -31,7 +31,7 @@ namespace caravan::policy {
 // `postcopy` that wave leaves at once. `auto` is a relay from the moment that loans pay.
 class WavePlanner : public Planner {
  public:
-  WavePlanner(Mode mode, bool commit_each);
+  WavePlanner(Mode mode, bool commit_each, bool in_order = false);
 
   // Only this looks at every guest. The next three are called for each message.
   Guests review(const Situation& now) override;
@@ -62,6 +62,7 @@ class WavePlanner : public Planner {
 
   const Mode asked_;
   const bool commit_each_;
+  const bool in_order_;
   Mode mode_;
   Ladder ladder_;
   bool lends_ = true;
@@ -82,5 +83,8 @@ class WavePlanner : public Planner {
   int overloaded_reviews_ = 0;   // In a row.
   bool followed_fault_ = false;  // In the last message.
 };
+
+// Its guests go in the order of their group, so that it can be foretold which will be in time.
+std::unique_ptr<Planner> make_orderly_planner(Mode mode, bool commit_each);
 
 }  // namespace caravan::policy

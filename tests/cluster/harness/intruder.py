@@ -23,6 +23,7 @@ API_CALLS = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
 _PROTOS = (
     "wire.proto",
     "records.proto",
+    "drain.proto",
     "fleet.proto",
     "templates.proto",
     "store.proto",

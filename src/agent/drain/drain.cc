@@ -1,0 +1,387 @@
+#include "agent/drain/drain.h"
+
+#include <algorithm>
+
+#include "agent/drain/site.h"
+#include "agent/vms/census.h"
+#include "plan/fate.h"
+#include "plan/placement.h"
+
+namespace caravan {
+namespace {
+
+using api::Migration;
+using Refusal = SiteView::Refusal;
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kCommitPatience = 1s;
+
+// One that is suspended has no guests to show until it has been admitted.
+bool is_unanswered(const Migration& leg) {
+  return leg.state() == Migration::ADMITTING ||
+         (!is_final(leg) && leg.waits_for() == Migration::LINK && leg.guests().empty());
+}
+
+VmNames vms_of(const Migration& leg) { return {leg.vms().begin(), leg.vms().end()}; }
+
+void show_as_split(const std::vector<Leg>& legs, api::Placement& placement) {
+  placement.clear_split();
+  for (const Leg& leg : legs) {
+    api::Placement::Group& group = *placement.add_split();
+    group.set_destination(leg.host);
+    group.mutable_vms()->Assign(leg.vms.begin(), leg.vms.end());
+    group.set_need_bytes(leg.need_bytes);
+    group.set_tight(leg.tight);
+  }
+}
+
+}  // namespace
+
+Drain::Drain(Host& host, Migrations& migrations, api::DrainOrder order, std::string operator_name,
+             Listener on_leg)
+    : host_(host),
+      migrations_(migrations),
+      order_(std::move(order)),
+      operator_name_(std::move(operator_name)),
+      on_leg_(std::move(on_leg)),
+      ordered_at_(host.lock.now()) {}
+
+Status Drain::begin() {
+  const auto start_first = [&]() -> Status {
+    if (!is_one_migration(order_)) {
+      close_host();
+      RETURN_IF_ERROR(look_around());
+      plan();
+      if (due_.size() > 1) RETURN_IF_ERROR(check_none_moves());
+      while (started_.empty() && !due_.empty()) RETURN_IF_ERROR(start_due());
+      if (!started_.empty() || !waiting_.empty()) return ok();
+    }
+    return start({.host = order_.destination(), .only_choice = true, .options = order_.options()});
+  };
+  Status status = start_first();
+  if (!status.ok()) open_host();
+  if (status.ok() && started_.empty()) refuse_the_rest();
+  publish(/*last_leg_started=*/is_one_migration(order_));
+  return status;
+}
+
+void Drain::run() {
+  if (is_one_migration(order_)) return;
+  for (;; host_.platform.sleep(kPollInterval)) {
+    for (Started& started : started_) follow(started);
+    std::erase_if(started_, [&](const Started& each) {
+      return each.over && each.last.state() == Migration::REFUSED && !each.leg.host.empty() &&
+             !why_stopped();
+    });
+    while (may_start()) {
+      if (must_plan_) plan();
+      if (due_.empty()) break;
+      if (const Status status = start_due(); !status.ok()) stop(message_of(status));
+    }
+    if (std::ranges::all_of(started_, &Started::over)) break;
+    publish(/*last_leg_started=*/false);
+  }
+  refuse_the_rest();
+  open_host();
+  publish(/*last_leg_started=*/true);
+}
+
+Status Drain::look_around() {
+  ASSIGN_OR_RETURN(site_, view_site(host_, order_));
+  const VmNames staying(order_.staying().begin(), order_.staying().end());
+  const Locked locked(host_.lock);
+  for (const std::string& name : staying) RETURN_IF_ERROR(host_.owned(name).status());
+  group_ = survey(host_.hypervisor, host_.hypervisor.select([&](const Vm& vm) REQUIRES(host_lock) {
+    return host_.owned(vm.name()).ok() && !staying.contains(vm.name());
+  }));
+  waiting_ = names_in(group_);
+  if (order_.deadline_ms() > 0) punctuality_.emplace(order_, group_, *site_, ordered_at_);
+  return ok();
+}
+
+// A leg checks this for its own VMs, but by then the others would have started.
+Status Drain::check_none_moves() const {
+  const Locked locked(host_.lock);
+  for (const std::string& name : waiting_) {
+    const std::shared_ptr<Vm> vm = host_.hypervisor.find(name);
+    if (!vm || vm->observer == nullptr) continue;
+    const std::string id = migration_of(vm->metadata().migration.str());
+    if (const auto outbound = migrations_.find(id); outbound.ok() && (*outbound)->dry_run())
+      continue;
+    return error(Code::kFailedPrecondition, "VM {} is in migration {}; try again when that is over",
+                 name, id);
+  }
+  return ok();
+}
+
+// Under a deadline, what is on its way in is safer where it comes from.
+void Drain::close_host() {
+  if (order_.options().dry_run()) return;
+  const Locked locked(host_.lock);
+  host_.drains.insert(order_.id());
+  closed_ = true;
+  if (order_.deadline_ms() > 0) host_.turn_arrivals_away(host_.name() + " has a deadline");
+}
+
+void Drain::open_host() {
+  const Locked locked(host_.lock);
+  if (std::exchange(closed_, false)) host_.drains.erase(host_.drains.find(order_.id()));
+}
+
+void Drain::follow(Started& started) {
+  if (started.over) return;
+  const Migration& leg = started.last = started.outbound->status();
+  started.over = is_final(leg) || awaits_operator(leg);
+  if (punctuality_) punctuality_->follow(leg, host_.lock.now());
+  if (leg.state() == Migration::REFUSED || (started.over && started.outbound->found_it_crowded())) {
+    started.last.set_state(Migration::REFUSED);
+    started.answered = true;
+    return note_refusal(started);
+  }
+  if (!is_unanswered(leg) && !std::exchange(started.answered, true)) {
+    if (leg.destination_free_bytes() > 0)
+      site_->note_room(started.leg.host, leg.destination_free_bytes());
+    site_->note_arrival(started.leg.host, part_of(group_, vms_of(leg)));
+  }
+  if (leg.state() == Migration::ABORTED) return note_abort(started);
+  if (leg.state() != Migration::COMMITTING && leg.state() != Migration::UNCONFIRMED)
+    return started.committing_since.reset();
+  if (!started.committing_since) started.committing_since = host_.lock.now();
+  if (due_.empty() || host_.lock.now() - *started.committing_since < kCommitPatience ||
+      std::exchange(started.overtaken, true))
+    return;
+  site_->note_refusal(started.leg.host, Refusal::kSilent, part_of(group_, vms_of(leg)),
+                      fmt::format("it has not confirmed migration {}", leg.id()));
+  must_plan_ = true;
+}
+
+// Only a destination that has weighed the offer says how much room it has. If that is news, the
+// plan was made from old figures, and the host may yet take less.
+void Drain::note_refusal(const Started& started) {
+  const Migration& leg = started.last;
+  // Only the registry's answer to the first leg shows whether the order has been called off.
+  if (started.outbound->was_forbidden() ||
+      (leg.id() == order_.id() && !started.outbound->is_on_record()))
+    return stop(leg.reason());
+  const std::string& host = started.leg.host;
+  const uint64_t found = leg.destination_free_bytes();
+  const uint64_t believed = room_bytes(site_->host(host));
+  if (found > 0 && found < believed - believed / 8) {
+    site_->note_room(host, found);
+  } else {
+    const bool whole = leg.vms_size() == group_.guests_size();
+    site_->note_refusal(host,
+                        leg.waits_for() == Migration::LINK ? Refusal::kSilent
+                        : found > 0 && whole               ? Refusal::kOfTheWhole
+                                                           : Refusal::kOfAnything,
+                        part_of(group_, vms_of(leg)), "it refused: " + leg.reason());
+  }
+  take_back(leg);
+}
+
+// Another neighbour is tried only if the failure may be this one's, and nothing needs an operator.
+void Drain::note_abort(const Started& started) {
+  const Migration& leg = started.last;
+  const auto is_sound = [&](const auto& vm) {
+    const Locked locked(host_.lock);
+    return vm.second == api::Drain::MOVED ||
+           (vm.second == api::Drain::AT_HOME && host_.owned(vm.first).ok());
+  };
+  if (order_.options().dry_run() || !leg.mismatches().empty() ||
+      !std::ranges::all_of(fates_of({&leg, 1}), is_sound))
+    return stop(fmt::format("migration {} has aborted: {}", leg.id(), leg.reason()));
+  if (leg.destination_free_bytes() > 0) {
+    const Result<HostEntry> self = host_.registry.host(host_.name());
+    if (self.ok() && !self->cordoned) return stop("its cordon has been lifted");
+  }
+  site_->note_refusal(started.leg.host, Refusal::kOfAnything, part_of(group_, vms_of(leg)),
+                      fmt::format("migration {} to it has aborted", leg.id()));
+  take_back(leg);
+}
+
+void Drain::take_back(const Migration& leg) {
+  for (const auto& [vm, fate] : fates_of({&leg, 1})) {
+    if (fate == api::Drain::AT_HOME) waiting_.insert(vm);
+  }
+  must_plan_ = true;
+}
+
+// A plan waits for the answers to the last, and the others of a plan for the first to be on record.
+bool Drain::may_start() const {
+  if (waiting_.empty() || why_stopped()) return false;
+  return std::ranges::none_of(started_, [&](const Started& each) {
+    if (each.over) return false;
+    if (one_by_one_) return !each.overtaken && each.last.state() != Migration::RELEASING;
+    return !each.answered && (must_plan_ || (offers_ == 1 && !each.outbound->is_on_record()));
+  });
+}
+
+void Drain::plan() {
+  const api::Census rest = part_of(group_, waiting_);
+  DrainPlan plan = plan_drain(order_, rest, *site_);
+  patient_ = plan.legs.empty() && !second_round_ && site_->pardon_silent();
+  if (patient_) {
+    second_round_ = true;
+    plan = plan_drain(order_, rest, *site_);
+  }
+  due_.assign(plan.legs.begin(), plan.legs.end());
+  if (waiting_.empty()) due_.clear();
+  one_by_one_ = plan.one_by_one;
+  if (!waiting_.empty()) placement_ = std::move(plan.placement);
+  must_plan_ = false;
+  if (punctuality_) punctuality_->expect(plan.legs, *site_);
+}
+
+// It passes over the VMs that have gone since the survey.
+Status Drain::start_due() {
+  Leg leg = std::move(due_.front());
+  due_.pop_front();
+  leg.only_choice = patient_ || (leg.only_choice && !second_round_);
+  while (true) {
+    const size_t gone = std::erase_if(leg.vms, [&](const std::string& vm) {
+      const Locked locked(host_.lock);
+      return !host_.owned(vm).ok() && waiting_.erase(vm) > 0;
+    });
+    if (leg.vms.empty()) return ok();
+    Status status = start(leg);
+    if (!absl::IsNotFound(status)) return status;
+    if (const auto entry = host_.registry.host(leg.host); absl::IsNotFound(entry.status())) {
+      site_->note_refusal(leg.host, Refusal::kOfAnything, group_, "it has been deleted");
+      must_plan_ = true;
+      return ok();
+    }
+    const Locked locked(host_.lock);
+    const auto is_here = [&](const auto& vm) REQUIRES(host_lock) { return host_.owned(vm).ok(); };
+    if (gone == 0 && std::ranges::all_of(leg.vms, is_here)) return status;
+  }
+}
+
+Status Drain::start(Leg leg) {
+  const api::StartMigrationRequest request = request_for(leg);
+  {
+    const MutexLock lock(mutex_);
+    leg_ids_.insert(request.id());
+  }
+  ASSIGN_OR_RETURN(Migration status, migrations_.start(request, operator_name_,
+                                                       {leg.least_room_bytes,
+                                                        /*in_order=*/punctuality_.has_value()}));
+  for (const std::string& vm : status.vms()) waiting_.erase(vm);
+  ++offers_;
+  on_leg_(status, request.options());
+  const std::shared_ptr<Outbound> outbound = migrations_.find(status.id()).value_or(nullptr);
+  started_.push_back({std::move(leg), outbound, std::move(status), !outbound, !outbound});
+  return ok();
+}
+
+// A leg for all VMs is a drain of its own, and so takes those that were made since the survey too.
+api::StartMigrationRequest Drain::request_for(const Leg& leg) const {
+  api::StartMigrationRequest request;
+  request.set_id(offers_ == 0 ? order_.id() : migration_id(host_.platform.fresh_seed()));
+  request.set_destination(leg.host);
+  request.set_skip_if_silent(!leg.only_choice);
+  request.set_drain(leg.vms.empty() ||
+                    (std::ssize(leg.vms) == group_.guests_size() && !punctuality_));
+  request.set_part_of_drain(!request.drain());
+  if (request.drain()) {
+    *request.mutable_vms() = order_.staying();
+  } else {
+    request.mutable_vms()->Assign(leg.vms.begin(), leg.vms.end());
+  }
+  *request.mutable_options() = leg.options;
+  if (const int64_t limit = static_cast<int64_t>(leg.options.timeout_ms());
+      limit > 0 && offers_ > 0) {
+    request.mutable_options()->set_timeout_ms(
+        std::max<int64_t>(1, limit - (host_.lock.now() - ordered_at_) / 1ms));
+  }
+  *request.mutable_provisos() = provisos_for(order_, host_.name(), leg, /*first=*/offers_ == 0);
+  return request;
+}
+
+// A refusal that no destination had to give. It is recorded like any other. For VMs that have been
+// in an aborted leg, that says enough.
+void Drain::refuse_the_rest() {
+  VmNames vms = std::exchange(waiting_, {});
+  for (const Started& started : started_) {
+    for (const std::string& vm : started.last.vms()) vms.erase(vm);
+  }
+  if (vms.empty()) return;
+  const api::Census rest = part_of(group_, vms);
+  Migration status;
+  status.set_id(offers_ == 0 ? order_.id() : migration_id(host_.platform.fresh_seed()));
+  status.set_state(Migration::REFUSED);
+  status.set_reason(tidy_text(why_stopped().value_or(why_none_fits(host_.name(), placement_))));
+  status.set_source(host_.name());
+  status.set_mode(order_.options().mode());
+  status.set_started_by(operator_name_);
+  status.set_started_unix_ms(unix_ms());
+  status.set_footprint_bytes(need_bytes(rest, api::Host()));
+  for (const api::Census::Guest& guest : rest.guests()) {
+    status.add_vms(guest.name());
+    status.set_unshared_bytes(status.unshared_bytes() + guest.pages() * kPageBytes);
+  }
+  if (!order_.options().dry_run())
+    host_.registry.close_migration(status, /*overwrite=*/false).IgnoreError();
+  ++offers_;
+  on_leg_(status, order_.options());
+  started_.push_back({.last = std::move(status), .answered = true, .over = true});
+}
+
+std::optional<std::string> Drain::why_stopped() const {
+  const Duration limit = order_.options().timeout_ms() * 1ms;
+  if (limit > 0s && host_.lock.now() - ordered_at_ >= limit) return "the drain has run out of time";
+  const MutexLock lock(mutex_);
+  return stopped_;
+}
+
+void Drain::stop(const std::string& reason) {
+  const MutexLock lock(mutex_);
+  if (!stopped_) stopped_ = reason;
+}
+
+bool Drain::has_leg(const std::string& migration) const {
+  const MutexLock lock(mutex_);
+  return leg_ids_.contains(migration);
+}
+
+void Drain::publish(bool last_leg_started) {
+  api::Drain status;
+  status.set_id(order_.id());
+  status.set_last_leg_started(last_leg_started);
+  status.set_has_deadline(order_.deadline_ms() > 0);
+  status.set_placed(std::ranges::all_of(started_, &Started::answered) && !may_start());
+  if (last_leg_started) status.set_placed(true);
+  status.mutable_waiting_vms()->Assign(waiting_.begin(), waiting_.end());
+  *status.mutable_placement() = placement_;
+  std::vector<std::shared_ptr<Outbound>> outbounds;
+  std::vector<Leg> admitted;
+  for (const Started& started : started_) {
+    *status.add_legs() = started.last;
+    // Until `follow` has seen a leg's end, it is not known whether another comes of it.
+    outbounds.push_back(last_leg_started ? started.outbound : nullptr);
+    if (started.answered && verdict_on(started.last) != Resolution::kRefused &&
+        verdict_on(started.last) != Resolution::kAborted)
+      admitted.push_back(started.leg);
+  }
+  if (admitted.size() > 1) show_as_split(admitted, *status.mutable_placement());
+  if (punctuality_) punctuality_->judge(admitted, host_.lock.now(), status);
+  const MutexLock lock(mutex_);
+  status_ = std::move(status);
+  outbounds_ = std::move(outbounds);
+}
+
+api::Drain Drain::status() const {
+  MutexLock lock(mutex_);
+  api::Drain status = status_;
+  const auto outbounds = outbounds_;
+  lock.unlock();
+  for (int i = 0; i < status.legs_size(); ++i) {
+    if (outbounds[i]) *status.mutable_legs(i) = outbounds[i]->status();
+  }
+  for (const auto& [vm, fate] : fates_of(std::vector(status.legs().begin(), status.legs().end())))
+    (*status.mutable_fates())[vm] = fate;
+  for (const std::string& vm : status.waiting_vms())
+    (*status.mutable_fates())[vm] = api::Drain::AT_HOME;
+  return status;
+}
+
+}  // namespace caravan

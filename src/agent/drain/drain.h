@@ -1,0 +1,95 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "agent/drain/punctuality.h"
+#include "agent/migrations/migrations.h"
+#include "plan/drain_plan.h"
+
+namespace caravan {
+
+// One order to empty this host. It starts the legs that the plan gives, and plans again when one
+// fails. Call its methods without the lock.
+class Drain {
+ public:
+  // Is told of each leg as it starts, and must not block.
+  using Listener = std::function<void(const api::Migration&, const api::MigrationOptions&)>;
+
+  Drain(Host& host, Migrations& migrations, api::DrainOrder order, std::string operator_name,
+        Listener on_leg);
+
+  // Starts the first leg. If that fails, nothing has changed. Otherwise `run` must follow, which
+  // returns once no further leg can start.
+  Status begin();
+  void run();
+
+  // These are thread-safe.
+  api::Drain status() const;
+  bool has_leg(const std::string& migration) const;
+  // Starts no further leg.
+  void stop(const std::string& reason);
+
+ private:
+  struct Started {
+    Leg leg;
+    std::shared_ptr<Outbound> outbound;  // Null if it was over at once.
+    api::Migration last;
+    bool answered = false;
+    bool over = false;
+    std::optional<Instant> committing_since;
+    bool overtaken = false;  // Its commit drags on, so the next leg does not wait for it.
+  };
+
+  Status look_around();
+  Status check_none_moves() const;
+  void close_host();
+  void open_host();
+
+  void follow(Started& started);
+  void note_refusal(const Started& started);
+  void note_abort(const Started& started);
+  void take_back(const api::Migration& leg);
+  bool may_start() const;
+  void plan();
+  Status start_due();
+  Status start(Leg leg);
+  api::StartMigrationRequest request_for(const Leg& leg) const;
+  void refuse_the_rest();
+  std::optional<std::string> why_stopped() const;
+  void publish(bool last_leg_started);
+
+  Host& host_;
+  Migrations& migrations_;
+  const api::DrainOrder order_;
+  const std::string operator_name_;
+  const Listener on_leg_;
+  const Instant ordered_at_;
+
+  // Only `begin` and `run` use these.
+  bool closed_ = false;  // The host takes no VMs for its sake.
+  api::Census group_;
+  std::optional<SiteView> site_;
+  std::optional<Punctuality> punctuality_;
+  VmNames waiting_;        // They have no leg that is under way or has moved them.
+  std::deque<Leg> due_;    // For some of those.
+  bool must_plan_ = true;  // Something has failed since `due_` was planned.
+  bool one_by_one_ = false;
+  std::vector<Started> started_;
+  size_t offers_ = 0;
+  // Silent neighbours get a second round. Only one offer waits, so that many cost no more than one.
+  bool second_round_ = false;
+  bool patient_ = false;
+  api::Placement placement_;
+
+  mutable Mutex mutex_;
+  api::Drain status_ GUARDED_BY(mutex_);
+  std::vector<std::shared_ptr<Outbound>> outbounds_ GUARDED_BY(mutex_);  // Those of its legs.
+  std::set<std::string> leg_ids_ GUARDED_BY(mutex_);
+  std::optional<std::string> stopped_ GUARDED_BY(mutex_);
+};
+
+}  // namespace caravan

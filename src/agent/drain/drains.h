@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "agent/drain/drain.h"
+
+namespace caravan {
+
+// The orders to empty this host, each with a thread of its own. They outlive their callers, but not
+// the agent: the next one settles their legs like any migration, and starts no more. Thread-safe.
+// Call its methods without the lock.
+class Drains {
+ public:
+  Drains(Host& host, Migrations& migrations) : host_(host), migrations_(migrations) {}
+
+  Result<api::Drain> start(api::DrainOrder order, const std::string& operator_name,
+                           Drain::Listener on_leg);
+  Result<api::Drain> status(const std::string& id) const;
+  // The drain that has this leg, if any, starts no other.
+  void stop_after(const std::string& migration, const std::string& reason);
+  bool any_running() const { return running_ > 0; }
+
+ private:
+  Host& host_;
+  Migrations& migrations_;
+  std::atomic<int> running_ = 0;
+  mutable Mutex mutex_;
+  std::map<std::string, std::shared_ptr<Drain>> drains_ GUARDED_BY(mutex_);
+  std::deque<std::string> ended_ GUARDED_BY(mutex_);
+};
+
+}  // namespace caravan

@@ -1,0 +1,63 @@
+#include "agent/drain/punctuality.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "registry/records/entries.h"
+
+namespace caravan {
+
+void Punctuality::expect(const std::vector<Leg>& waves, const SiteView& site) {
+  expected_ = loads_of(waves, group_, site);
+}
+
+// A dry run may measure several links, and goes by the slowest.
+void Punctuality::follow(const api::Migration& leg, Instant now) {
+  if (now <= deadline_)
+    moved_in_time_.insert(leg.committed_vms().begin(), leg.committed_vms().end());
+  const bool dry_run = order_.options().dry_run();
+  if (dry_run ? leg.state() != api::Migration::FITS : leg.remaining_bytes() == 0) return;
+  auto rate = static_cast<double>(leg.rate_bytes_per_s());
+  if (leg.bandwidth_bits_per_s() > 0)
+    rate = std::min(rate, static_cast<double>(leg.bandwidth_bits_per_s()) / 8);
+  if (rate == 0) return;
+  bytes_per_s_ = dry_run && bytes_per_s_ > 0 ? std::min(bytes_per_s_, rate) : rate;
+  round_trip_ = from_seconds(leg.round_trip_ms() / 1e3);
+}
+
+std::vector<WaveLoad> Punctuality::loads(const std::vector<Leg>& admitted,
+                                         const api::Drain& status) const {
+  if (order_.options().dry_run())
+    return loads_of(cut_into_waves(admitted, group_, order_.priorities()), group_, first_site_);
+  std::vector<WaveLoad> waves;
+  VmNames due(status.waiting_vms().begin(), status.waiting_vms().end());
+  for (const api::Migration& leg : status.legs()) {
+    if (is_final(leg)) continue;
+    if (leg.guests().empty()) {
+      due.insert(leg.vms().begin(), leg.vms().end());
+    } else if (leg.state() != api::Migration::SUSPENDED && !leg.in_doubt()) {
+      waves.push_back(load_of(leg));
+    }
+  }
+  std::ranges::copy_if(expected_, std::back_inserter(waves),
+                       [&](const WaveLoad& wave) { return due.contains(wave.vms.back().first); });
+  return waves;
+}
+
+void Punctuality::judge(const std::vector<Leg>& admitted, Instant now, api::Drain& status) const {
+  const bool dry_run = order_.options().dry_run();
+  if (!status.last_leg_started() && (dry_run || bytes_per_s_ == 0)) return;
+  std::vector<WaveLoad> waves = loads(admitted, status);
+  for (WaveLoad& wave : waves) {
+    wave.bytes_per_s = bytes_per_s_;
+    wave.round_trip = round_trip_;
+  }
+  const VmNames punctual = in_time(waves, dry_run ? order_.deadline_ms() * 1ms : deadline_ - now);
+  for (const api::Census::Guest& guest : group_.guests()) {
+    const std::string& vm = guest.name();
+    *(punctual.contains(vm) || moved_in_time_.contains(vm) ? status.add_vms_in_time()
+                                                           : status.add_vms_late()) = vm;
+  }
+}
+
+}  // namespace caravan

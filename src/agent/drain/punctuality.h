@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "plan/waves.h"
+
+namespace caravan {
+
+// Which VMs of a drain will have moved by its deadline, going by the link's rate so far. It only
+// looks on.
+class Punctuality {
+ public:
+  // The first two must outlive it.
+  Punctuality(const api::DrainOrder& order, const api::Census& group, SiteView site,
+              Instant ordered_at)
+      : order_(order),
+        group_(group),
+        first_site_(std::move(site)),
+        deadline_(ordered_at + order.deadline_ms() * 1ms) {}
+
+  // These waves follow those that have been admitted.
+  void expect(const std::vector<Leg>& waves, const SiteView& site);
+  void follow(const api::Migration& leg, Instant now);
+  // Fills in `vms_in_time` and `vms_late`.
+  void judge(const std::vector<Leg>& admitted, Instant now, api::Drain& status) const;
+
+ private:
+  std::vector<WaveLoad> loads(const std::vector<Leg>& admitted, const api::Drain& status) const;
+
+  const api::DrainOrder& order_;
+  const api::Census& group_;
+  const SiteView first_site_;
+  const Instant deadline_;
+  std::vector<WaveLoad> expected_;
+  double bytes_per_s_ = 0;
+  Duration round_trip_{};
+  VmNames moved_in_time_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,189 @@
+#include "control/placement/order.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "control/client/migrations.h"
+#include "control/client/parallel.h"
+#include "control/client/unsettled.h"
+#include "control/placement/drain.h"
+#include "control/placement/site.h"
+#include "plan/drain_plan.h"
+#include "plan/placement.h"
+
+namespace caravan {
+namespace {
+
+using api::Migration;
+
+// Published figures may be a few seconds old, so the best few neighbours are asked for theirs.
+constexpr size_t kShortList = 12;
+constexpr size_t kMostNeighbours = 256;
+constexpr Duration kPollInterval = 20ms;
+
+// A label that is no whole number must not hold a drain up that has a deadline, so it counts as 0.
+Status add_priorities(const Client& client, const std::string& source, api::DrainOrder& order) {
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, client.registry().vms_on(source));
+  ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), vms));
+  for (const auto& [vm, its] : labels) {
+    const auto label = its.find("priority");
+    if (int64_t priority = 0; label != its.end() && absl::SimpleAtoi(label->second, &priority))
+      (*order.mutable_priorities())[vm] = priority;
+  }
+  return ok();
+}
+
+// To ask a neighbour that is frozen would cost more than a deadline can spare.
+Result<std::vector<api::Host>> find_targets(const Client& client, const Wish& wish,
+                                            const api::Host& source) {
+  std::vector<api::Host> hosts;
+  if (wish.order.destination().empty()) {
+    ASSIGN_OR_RETURN(hosts, read_neighbours(client, source, wish.order.deadline_ms() == 0));
+  } else {
+    ASSIGN_OR_RETURN(const HostEntry named, client.host(wish.order.destination()));
+    hosts = {as_published(named)};
+  }
+  std::erase_if(hosts, [&](const api::Host& host) { return wish.shunned.contains(host.name()); });
+  hosts.resize(std::min(hosts.size(), kMostNeighbours));
+  for (api::Host& host : hosts) {
+    if (const auto taken = wish.pretended.find(host.name()); taken != wish.pretended.end())
+      host.set_frames_reserved(host.frames_reserved() + taken->second / kPageBytes);
+  }
+  return hosts;
+}
+
+// VMs that a rule binds may go only to hosts whose turns the command has.
+void add_rules(api::DrainOrder& order, const std::string& source, const Clearance& clearance,
+               const std::vector<api::Host>& targets) {
+  order.mutable_provisos()->insert(clearance.provisos.begin(), clearance.provisos.end());
+  const auto add_bindings = [&](const std::string& host) {
+    for (const Binding& binding : clearance.rules.on(host)) {
+      if (binding.kind != api::Rule::APART) continue;
+      api::DrainOrder::Apart& apart = *order.add_apart();
+      apart.set_vm(binding.vm);
+      apart.set_host(host);
+      apart.set_rule(binding.rule);
+    }
+  };
+  add_bindings(source);
+  api::DrainOrder::Site& site = *order.mutable_site();
+  for (const api::Host& host : targets) {
+    const bool cleared = clearance.provisos.contains(turn_proviso(host.name()));
+    if (!clearance.turns.empty() && !cleared) continue;
+    add_bindings(host.name());
+    *site.add_neighbours() = host;
+  }
+}
+
+Result<api::Drain> send_order(const Client& client, const AgentClient& agent, const Wish& wish,
+                              api::DrainOrder order) {
+  order.set_id(migration_id(fresh_seed()));
+  if (const int64_t time_ms = static_cast<int64_t>(order.deadline_ms()); time_ms > 0)
+    order.set_deadline_ms(std::max<int64_t>(1, time_ms - (Clock::now() - wish.since) / 1ms));
+  Result<api::Drain> started = agent.start_drain(order);
+  RETURN_IF_ERROR(call_off_if_unsettled(client, agent, order.id(), started.status()));
+  return started;
+}
+
+// If the agent falls silent, whoever follows the legs finds out the rest.
+api::Drain await_placement(const AgentClient& agent, api::Drain drain, const GivenUp& given_up) {
+  while (!drain.placed() && check_not_given_up(given_up).ok()) {
+    std::this_thread::sleep_for(kPollInterval);
+    Result<api::Drain> now = agent.get_drain(drain.id());
+    if (!now.ok()) break;
+    drain = *std::move(now);
+  }
+  return drain;
+}
+
+api::Drain drain_of(Migration leg) {
+  api::Drain drain;
+  drain.set_id(leg.id());
+  drain.set_placed(true);
+  drain.set_last_leg_started(true);
+  *drain.add_legs() = std::move(leg);
+  return drain;
+}
+
+}  // namespace
+
+Result<std::vector<api::Host>> read_neighbours(const Client& client, const api::Host& source,
+                                               bool ask) {
+  ASSIGN_OR_RETURN(Fleet site, read_neighbourhood(client, source.name()));
+  site.erase(source.name());
+  std::vector<api::Host> hosts;
+  for (auto& [name, host] : site) hosts.push_back(std::move(host));
+  rank(hosts, estimate_footprint(source), source.name());
+  if (!ask) return hosts;
+  std::vector<api::Host> best(hosts.begin(), hosts.begin() + std::min(hosts.size(), kShortList));
+  best = map_in_parallel(best, [&](const api::Host& host) {
+    const bool open = host.state() == api::Host::READY || host.state() == api::Host::CLOSED;
+    return open ? ask_agent(client, host) : host;
+  });
+  std::ranges::move(best, hosts.begin());
+  return hosts;
+}
+
+Result<GivenOrder> give_order(const Client& client, const Wish& wish) {
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(wish.source));
+  // All that can take long comes before the last look at the turns and at the caller.
+  ASSIGN_OR_RETURN(const api::Host source, agent.get_host());
+  const api::StartMigrationRequest whole = request_to_drain(
+      wish.order.destination(), {wish.order.staying().begin(), wish.order.staying().end()},
+      wish.order.options());
+  api::StartMigrationRequest of_the_living = whole;
+  RETURN_IF_ERROR(forget_lost(client, wish.source, of_the_living));
+  api::DrainOrder order = wish.order;
+  *order.mutable_staying() = of_the_living.vms();
+  if (order.deadline_ms() > 0) RETURN_IF_ERROR(add_priorities(client, wish.source, order));
+  GivenOrder given;
+  ASSIGN_OR_RETURN(given.neighbours, find_targets(client, wish, source));
+  std::vector<std::string> short_list;
+  for (const api::Host& host : given.neighbours | std::views::take(kShortList))
+    short_list.push_back(host.name());
+
+  while (true) {
+    Clearance clearance;
+    if (!wish.ignore_rules) {
+      ASSIGN_OR_RETURN(clearance, ask_clearance(client, wish.source, movers_of(whole), short_list,
+                                                wish.given_up));
+    }
+    if (const std::string obstacle = clearance.obstacle_to(order.destination());
+        !obstacle.empty()) {
+      ASSIGN_OR_RETURN(Migration refusal, refuse_by_rule(client, wish.source, whole, obstacle));
+      return GivenOrder{drain_of(std::move(refusal))};
+    }
+    ASSIGN_OR_RETURN(const bool current, clearance.is_current(client.store()));
+    ASSIGN_OR_RETURN(const bool stands, clearance.stands());
+    RETURN_IF_ERROR(check_not_given_up(wish.given_up));
+    if (!current || !stands) continue;
+    api::DrainOrder cleared = order;
+    add_rules(cleared, wish.source, clearance, given.neighbours);
+    ASSIGN_OR_RETURN(given.drain, send_order(client, agent, wish, std::move(cleared)));
+    if (order.options().dry_run()) clearance.source_turn.reset();  // It gets no record.
+    if (given.drain.legs().empty())
+      return error(Code::kInternal, "{} has started no leg", wish.source);
+    if (!is_one_migration(order)) {
+      given.drain = await_placement(agent, std::move(given.drain), wish.given_up);
+    } else if (clearance.source_turn || !clearance.turns.empty()) {
+      ASSIGN_OR_RETURN(*given.drain.mutable_legs(0),
+                       await_record(client, given.drain.legs(0), clearance, wish.given_up));
+    } else {
+      return given;
+    }
+    const auto is_refused = [](const Migration& leg) { return leg.state() == Migration::REFUSED; };
+    if (std::ranges::all_of(given.drain.legs(), is_refused) && given.drain.last_leg_started() &&
+        !(clearance.is_current(client.store()).value_or(true) && clearance.stands().value_or(true)))
+      continue;
+    clearance.source_turn.reset();
+    if (!given.drain.waiting_vms().empty())
+      given.clearance = std::make_shared<Clearance>(std::move(clearance));
+    return given;
+  }
+}
+
+}  // namespace caravan

@@ -1,0 +1,42 @@
+#pragma once
+
+// Where the VMs of a drain go, in which groups and in which order. No other file reads two of an
+// order's flags together. This does no I/O.
+
+#include <string>
+#include <vector>
+
+#include "plan/site_view.h"
+#include "proto/drain.pb.h"
+
+namespace caravan {
+
+// A group and its target.
+struct Leg {
+  std::string host;
+  std::vector<std::string> vms;  // In the order in which they should go.
+  uint64_t need_bytes = 0;       // At most.
+  bool tight = false;
+  // If admission finds less room than this, others have got there first, and another host is
+  // better.
+  uint64_t least_room_bytes = 0;
+  bool only_choice = false;  // So the host is waited for if it is silent.
+  api::MigrationOptions options;
+};
+
+struct DrainPlan {
+  std::vector<Leg> legs;    // VMs that are in none fit nowhere.
+  bool one_by_one = false;  // A leg has the link to itself, and the next waits for it.
+  api::Placement placement;
+};
+
+// Whether the order leaves nothing to choose: all VMs go to one host, together.
+bool is_one_migration(const api::DrainOrder& order);
+
+// `rest` is the survey of the VMs that have no leg yet.
+DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& rest, const SiteView& site);
+
+// For VMs that a plan has no leg for.
+std::string why_none_fits(const std::string& source, const api::Placement& placement);
+
+}  // namespace caravan

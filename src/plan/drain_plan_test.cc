@@ -1,0 +1,101 @@
+#include "plan/drain_plan.h"
+
+#include "base/testing.h"
+#include "plan/fate.h"
+#include "plan/testing.h"
+#include "plan/waves.h"
+
+namespace caravan {
+namespace {
+
+using api::Migration;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Names = std::vector<std::string>;
+
+class DrainPlanTest : public testing::Test {
+ protected:
+  std::vector<Leg> legs(const std::vector<api::Host>& hosts) const {
+    return plan_drain(order_, group_, {"a", hosts}).legs;
+  }
+
+  api::DrainOrder order_;
+  api::Census group_ = family_of("web", 6, 100, 0, 50);
+};
+
+TEST_F(DrainPlanTest, APlainDrainIsAllOrNone) {
+  EXPECT_THAT(legs({host_with("b", 500), host_with("c", 500)}), IsEmpty());
+  order_.set_split(true);
+  EXPECT_EQ(legs({host_with("b", 500), host_with("c", 500)}).size(), 2);
+  EXPECT_THAT(legs({host_with("b", 500)}), IsEmpty());
+}
+
+TEST_F(DrainPlanTest, AnOfferStandsOnlyWhileNoOtherHostIsClearlyBetter) {
+  const uint64_t need = 650 * kPageBytes;
+  EXPECT_GT(legs({host_with("b", 0), host_with("c", 0)})[0].least_room_bytes, need);
+  EXPECT_LT(legs({host_with("b", 0), host_with("c", 340)})[0].least_room_bytes, need);
+  EXPECT_EQ(legs({host_with("b", 0)})[0].least_room_bytes, 0);
+}
+
+TEST_F(DrainPlanTest, ADeadlineGivesWhatRoomThereIsToTheHighestPriorities) {
+  order_.set_deadline_ms(1000);
+  order_.mutable_priorities()->insert({{"web-5", 9}, {"web-3", 1}, {"web-0", -1}});
+  const std::vector<Leg> waves = legs({host_with("b", 600)});
+  ASSERT_EQ(waves.size(), 3);
+  EXPECT_THAT(waves[0].vms, ElementsAre("web-5"));
+  EXPECT_THAT(waves[1].vms, ElementsAre("web-3"));
+  EXPECT_THAT(waves[2].vms, ElementsAre("web-1"));
+  EXPECT_TRUE(waves[0].options.commit_each());
+}
+
+TEST_F(DrainPlanTest, AWaveKeepsAFamilyTogether) {
+  order_.set_deadline_ms(1000);
+  api::Host unused;
+  arrive(unused, group_, family_of("db", 2, 10, 100, 50, "u"));
+  const std::vector<Leg> waves = legs({host_with("b", 0)});
+  ASSERT_EQ(waves.size(), 2);
+  EXPECT_THAT(waves[0].vms, ElementsAre("db-0", "db-1"));
+}
+
+TEST(Waves, AVmIsInTimeOnlyIfAllBeforeItAreSentWithSlack) {
+  const WaveLoad wave{100, 0s, true, 100, {{"a", 100}, {"b", 100}}};
+  EXPECT_THAT(in_time({wave}, 2s), IsEmpty());
+  EXPECT_THAT(in_time({wave}, 3s), ElementsAre("a"));
+  EXPECT_THAT(in_time({wave}, 4s), ElementsAre("a", "b"));
+}
+
+Migration leg(Migration::State state, const Names& vms, const Names& committed = {}) {
+  Migration status;
+  status.set_state(state);
+  status.mutable_vms()->Assign(vms.begin(), vms.end());
+  status.mutable_committed_vms()->Assign(committed.begin(), committed.end());
+  return status;
+}
+
+TEST(Fates, ADrainFaresLikeTheWorstLegThatHasTheLastWordOnAVm) {
+  const Migration moved = leg(Migration::COMMITTED, {"a"}, {"a"});
+  Migration damaged = leg(Migration::COMMITTED, {"b"}, {"b"});
+  damaged.add_quarantined_vms("b");
+  const struct {
+    std::vector<Migration> legs;
+    api::Drain::Fate of_b;
+    Resolution whole;
+  } cases[] = {
+      {{leg(Migration::REFUSED, {"a"}), leg(Migration::REFUSED, {"b"})},
+       api::Drain::AT_HOME,
+       Resolution::kRefused},
+      {{moved, leg(Migration::REFUSED, {"b"})}, api::Drain::AT_HOME, Resolution::kAborted},
+      {{leg(Migration::ABORTED, {"a", "b"}), moved}, api::Drain::AT_HOME, Resolution::kAborted},
+      {{leg(Migration::ABORTED, {"a", "b"}, {"b"}), moved}, api::Drain::MOVED, Resolution::kDone},
+      {{moved, leg(Migration::COPYING, {"b"})}, api::Drain::MOVING, Resolution::kUnsettled},
+      {{leg(Migration::UNCONFIRMED, {"b"}), moved}, api::Drain::UNKNOWN, Resolution::kUnsettled},
+      {{damaged, moved}, api::Drain::QUARANTINED, Resolution::kDamaged},
+  };
+  for (const auto& each : cases) {
+    EXPECT_EQ(fates_of(each.legs).at("b"), each.of_b) << &each - cases;
+    EXPECT_EQ(verdict_on(sum_up(each.legs)), each.whole) << &each - cases;
+  }
+}
+
+}  // namespace
+}  // namespace caravan

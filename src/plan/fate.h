@@ -1,0 +1,27 @@
+#pragma once
+
+// What has become of each VM of a migration or a drain, and what follows from that for the whole.
+// This does no I/O.
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "proto/drain.pb.h"
+
+namespace caravan {
+
+using Fates = std::map<std::string, api::Drain::Fate>;
+
+// The last leg that has a VM says what has become of it.
+Fates fates_of(std::span<const api::Migration> legs);
+
+// From the best to the worst.
+enum class Resolution { kDone, kDamaged, kRefused, kAborted, kUnsettled };
+Resolution verdict_on(const api::Migration& status);
+
+// The legs as one migration. It has the sums of their figures, and has fared like the worst leg
+// that has the last word on a VM. There must be a leg.
+api::Migration sum_up(std::span<const api::Migration> legs);
+
+}  // namespace caravan

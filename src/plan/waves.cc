@@ -1,0 +1,166 @@
+#include "plan/waves.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/ids.h"
+#include "plan/placement.h"
+
+namespace caravan {
+namespace {
+
+// A wave sends all that its VMs share before any of them commits, and that is lost for those that
+// are late. But the link idles between two waves. So a wave takes further VMs until it shares this
+// part of the drain's bytes.
+constexpr uint64_t kMostWavesOfAPriority = 16;
+
+// A VM that is called in time must be so.
+constexpr double kUsefulShareOfLink = 0.85;
+constexpr Duration kWaveOverhead = 400ms;
+constexpr int kRoundTripsOfAWave = 10;
+constexpr Duration kCommitTime = 300ms;
+
+int64_t priority_of(const std::string& vm, const Priorities& priorities) {
+  const auto found = priorities.find(vm);
+  return found != priorities.end() ? found->second : 0;
+}
+
+// The highest first.
+std::map<int64_t, VmNames, std::greater<>> by_priority(const api::Census& group,
+                                                       const Priorities& priorities) {
+  std::map<int64_t, VmNames, std::greater<>> levels;
+  for (const auto& guest : group.guests())
+    levels[priority_of(guest.name(), priorities)].insert(guest.name());
+  return levels;
+}
+
+uint64_t shared_bytes(const api::Census& group, const api::Host& host = {}) {
+  uint64_t pages = 0;
+  for (const auto& guest : group.guests()) pages += guest.private_pages();
+  return need_bytes(group, host) - pages * kPageBytes;
+}
+
+// The sets that need the fewest bytes for each VM come first, since they save the most VMs.
+std::vector<api::Census> cheapest_first(const api::Census& group, Kinship kinship) {
+  std::vector<api::Census> sets;
+  for (const GuestNumbers& kin : kin_of(group, kinship)) sets.push_back(part_of(group, kin));
+  std::ranges::stable_sort(sets, {}, [](const api::Census& set) {
+    return need_bytes(set, api::Host()) / set.guests_size();
+  });
+  return sets;
+}
+
+void append(Leg& leg, api::Census set) {
+  auto& guests = *set.mutable_guests();
+  std::ranges::stable_sort(guests, {}, &api::Census::Guest::private_pages);
+  for (const auto& guest : guests) leg.vms.push_back(guest.name());
+}
+
+}  // namespace
+
+std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& priorities,
+                                 const SiteView& site) {
+  const std::vector<api::Host> hosts = site.open_to(group, SiteView::Refusal::kOfTheWhole);
+  std::vector<VmNames> taken(hosts.size());
+  // Gives the first host that has room as many of `vms` as it can take, if that is at least
+  // `least`.
+  const auto put = [&](std::vector<std::string>& vms, size_t least) {
+    for (size_t i = 0; i < hosts.size() && !vms.empty(); ++i) {
+      const auto fits = [&](size_t count) {
+        VmNames all = taken[i];
+        all.insert(vms.begin(), vms.begin() + count);
+        const api::Census part = part_of(group, all);
+        return assess(part, hosts[i]).fits() &&
+               site.rules().why_barred(site.bindings_of(part), hosts[i].name()).empty();
+      };
+      if (least > vms.size() || !fits(least)) continue;
+      const auto counts = std::views::iota(least, vms.size() + 1);
+      const size_t count = *std::ranges::prev(std::ranges::partition_point(counts, fits));
+      taken[i].insert(vms.begin(), vms.begin() + count);
+      vms.erase(vms.begin(), vms.begin() + count);
+    }
+  };
+  for (const VmNames& level : by_priority(group, priorities) | std::views::values) {
+    for (api::Census& set : cheapest_first(part_of(group, level), Kinship::kTemplate)) {
+      Leg kin;
+      append(kin, std::move(set));
+      put(kin.vms, kin.vms.size());
+      put(kin.vms, 1);
+    }
+  }
+  std::vector<Leg> legs;
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (!taken[i].empty()) legs.push_back({hosts[i].name(), {taken[i].begin(), taken[i].end()}});
+  }
+  return legs;
+}
+
+std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,
+                                const Priorities& priorities) {
+  const uint64_t most_shared = need_bytes(group, api::Host()) / kMostWavesOfAPriority;
+  std::vector<Leg> waves;
+  for (const VmNames& level : by_priority(group, priorities) | std::views::values) {
+    for (const Leg& leg : legs) {
+      VmNames vms(leg.vms.begin(), leg.vms.end());
+      std::erase_if(vms, [&](const std::string& vm) { return !level.contains(vm); });
+      std::optional<uint64_t> shared;  // By the wave that is being filled.
+      for (api::Census& set : cheapest_first(part_of(group, vms), Kinship::kTemplate)) {
+        if (!shared || *shared + shared_bytes(set) > most_shared) {
+          waves.push_back({.host = leg.host, .tight = leg.tight, .only_choice = leg.only_choice});
+          shared = 0;
+        }
+        *shared += shared_bytes(set);
+        waves.back().need_bytes += need_bytes(set, api::Host());
+        append(waves.back(), std::move(set));
+      }
+    }
+  }
+  return waves;
+}
+
+WaveLoad load_of(const api::Migration& wave) {
+  WaveLoad load{.started = true, .shared_bytes = wave.remaining_bytes()};
+  for (int i = 0; i < std::min(wave.guests_size(), wave.vms_size()); ++i) {
+    const uint64_t bytes = wave.guests(i).remaining_bytes();
+    load.vms.emplace_back(wave.vms(i), bytes);
+    load.shared_bytes -= std::min(load.shared_bytes, bytes);
+  }
+  return load;
+}
+
+std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census& group,
+                               SiteView site) {
+  std::map<std::string, uint64_t> private_bytes;
+  for (const auto& guest : group.guests())
+    private_bytes[guest.name()] = guest.private_pages() * kPageBytes;
+  std::vector<WaveLoad> loads;
+  for (const Leg& wave : waves) {
+    const api::Census part = part_of(group, VmNames(wave.vms.begin(), wave.vms.end()));
+    WaveLoad& load = loads.emplace_back();
+    load.shared_bytes = shared_bytes(part, site.host(wave.host));
+    for (const std::string& vm : wave.vms) load.vms.emplace_back(vm, private_bytes[vm]);
+    site.note_arrival(wave.host, part);
+  }
+  return loads;
+}
+
+VmNames in_time(const std::vector<WaveLoad>& waves, Duration time) {
+  VmNames vms;
+  double left_s = to_seconds(time);
+  for (const WaveLoad& wave : waves) {
+    if (wave.bytes_per_s <= 0) break;
+    const auto send = [&](uint64_t bytes) {
+      left_s -= static_cast<double>(bytes) / (wave.bytes_per_s * kUsefulShareOfLink);
+    };
+    const Duration trips = kRoundTripsOfAWave * wave.round_trip;
+    if (!wave.started) left_s -= to_seconds(kWaveOverhead + trips);
+    send(wave.shared_bytes);
+    for (const auto& [vm, bytes] : wave.vms) {
+      send(bytes);
+      if (left_s >= to_seconds(kCommitTime + trips)) vms.insert(vm);
+    }
+  }
+  return vms;
+}
+
+}  // namespace caravan

@@ -1,0 +1,43 @@
+#pragma once
+
+// The order in which VMs leave a host that has a deadline, and which of them will be in time. A
+// *wave* is a leg that has the link to itself. This does no I/O. See journal/deadline-waves.md.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "plan/drain_plan.h"
+
+namespace caravan {
+
+using Priorities = google::protobuf::Map<std::string, int64_t>;
+
+// For a group that does not fit as a whole: a leg for each host that can take some of it, with the
+// higher priorities served first.
+std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& priorities,
+                                 const SiteView& site);
+
+// The same VMs to the same hosts. A wave has VMs of one priority, and the highest go first.
+std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,
+                                const Priorities& priorities);
+
+// What is left to send of a wave. Its shared frames go first, and then one VM after another.
+struct WaveLoad {
+  double bytes_per_s = 0;
+  Duration round_trip{};
+  bool started = false;
+  uint64_t shared_bytes = 0;
+  std::vector<std::pair<std::string, uint64_t>> vms;
+};
+// Of one that has been admitted.
+WaveLoad load_of(const api::Migration& wave);
+// Of waves that have yet to start. They have no rate yet.
+std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census& group,
+                               SiteView site);
+
+// Those that will have committed within `time`, with some slack.
+VmNames in_time(const std::vector<WaveLoad>& waves, Duration time);
+
+}  // namespace caravan

@@ -1,0 +1,77 @@
+"""A drain with a deadline moves the most important VMs first, and says which will be in time."""
+
+from harness import ABORTED, BAD_INPUT, apply_herd, wait_until
+from test_placement import add
+
+
+def apply_ranked_herd(cluster):
+    """Eight VMs, of which the last two come first."""
+    names = apply_herd(cluster, writes_per_s=0)
+    cluster.cli("vm", "label", "web-7", "priority=9")
+    cluster.cli("vm", "label", "web-6", "priority=1")
+    cluster.cli("vm", "label", "web-0", "priority=-1")
+    return names
+
+
+def test_vms_leave_by_priority_and_go_on_after_the_deadline(cluster):
+    cluster.add_hosts("a", "b")
+    names = apply_ranked_herd(cluster)
+    cluster.cli("drain", "a", "--deadline", "0s", expect=BAD_INPUT)
+    roomy = cluster.cli("drain", "a", "--deadline", "1h", "--dry-run")
+    assert roomy["vms_in_time"] == names and roomy["vms_late"] == []
+    tight = cluster.cli("drain", "a", "--deadline", "30s", "--bandwidth", "2mbit", "--dry-run")
+    assert "web-7" in tight["vms_in_time"] and "web-0" in tight["vms_late"]
+
+    done = cluster.cli("drain", "a", "--deadline", "1ms")
+    assert [wave["vms"] for wave in done["groups"][:2]] == [["web-7"], ["web-6"]]
+    assert done["groups"][-1]["vms"] == ["web-0"]
+    assert done["source_empty"] and done["vms_late"] == names
+    assert sum(wave["shared_frames_sent"] for wave in done["groups"]) <= 1024
+    cluster.assert_no_leaks()
+
+
+def test_what_is_reported_as_moved_survives_the_source(cluster):
+    a, _ = cluster.add_hosts("a", "b")
+    apply_ranked_herd(cluster)
+    cluster.cli("drain", "a", "--deadline", "10s", "--bandwidth", "20mbit", "--detach")
+
+    def moved():
+        return [vm for wave in cluster.cli("migration", "list") for vm in wave["committed_vms"]]
+
+    reported = wait_until(moved, "a VM to move")
+    a.kill()
+    assert reported[0] == "web-7"
+    for name in reported:
+        vm = cluster.cli("vm", "show", name)
+        assert (vm["host"], vm["state"]) == ("b", "running")
+
+
+def test_too_little_room_goes_to_the_highest_priorities(cluster):
+    add(cluster, "a")
+    add(cluster, "b", "8MiB")
+    apply_ranked_herd(cluster)
+    done = cluster.cli("drain", "a", "--deadline", "1m", expect=ABORTED)
+    assert done["committed_vms"][:2] == ["web-7", "web-6"] and "web-0" in done["vms_late"]
+
+
+def test_a_host_under_notice_turns_away_what_is_on_its_way(cluster):
+    add(cluster, "a")
+    add(cluster, "b", "1GiB")
+    add(cluster, "c")
+    apply_herd(cluster, count=2, writes_per_s=0)
+    first = cluster.cli("drain", "a", "--deadline", "1m", "--bandwidth", "1mbit", "--detach")
+    assert first["destination"] == "b"
+    cluster.cli.run("drain", "b", "--deadline", "1m")
+
+    def latest():
+        return cluster.cli("migration", "list", "--host", "a")[-1]
+
+    wait_until(lambda: latest()["destination"] == "c", "the next leg")
+    assert "b has a deadline" in cluster.migration(first["id"])["reason"]
+    cluster.cli("migration", "cancel", latest()["id"])
+
+
+def test_a_deadline_takes_the_place_of_a_slow_drain(cluster, herd):
+    slow = cluster.begin_slow_drain(bandwidth="1mbit")
+    assert cluster.cli("drain", "a", "--deadline", "1h")["vms_in_time"] == herd
+    assert "has a deadline" in cluster.migration(slow)["reason"]

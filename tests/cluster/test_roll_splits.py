@@ -1,0 +1,78 @@
+"""A roll splits a host whose VMs fit on no one neighbour, and puts them together again."""
+
+import pytest
+from harness import FAILED, wait_until
+
+OVER_HALF_FULL = {"spares": 0, "memory": "5MiB", "vms": 6}
+
+
+def frames_used(cluster):
+    return sum(host["frames_used"] for host in cluster.cli("host", "list"))
+
+
+@pytest.mark.parametrize("hosts", [3, 6])
+def test_every_host_is_serviced_and_every_group_ends_by_itself(cluster, fleet, hosts):
+    fleet.add_site("oslo", full=hosts, **OVER_HALF_FULL)
+    groups, frames = fleet.groups(), frames_used(cluster)
+    plan = cluster.cli("fleet", "roll", "--dry-run")
+    assert plan["hosts_serviced"] == hosts and plan["not_refilled"] == []
+    assert all(move["part"] for move in plan["waves"][0]["moves"])
+
+    roll = cluster.cli("fleet", "roll", "--exec", fleet.hook, "--no-restart", "--retries", 0)
+    assert roll["state"] == "done" and sorted(fleet.hooked()) == sorted(cluster.hosts)
+    assert fleet.groups() == groups and frames_used(cluster) <= 1.02 * frames
+
+
+def test_a_runner_that_is_killed_between_two_parts_is_taken_over(cluster, fleet):
+    fleet.add_site("oslo", full=3, **OVER_HALF_FULL)
+    groups = fleet.groups()
+    runner = fleet.roll("--bandwidth", "2mbit")
+    first = fleet.wait_for_drain()
+    runner.kill()
+    assert len(first["vms"]) < 6
+    again = ("--exec", fleet.hook, "--no-restart", "--bandwidth", "unlimited")
+    assert cluster.cli("fleet", "roll", *again)["state"] == "done"
+    assert fleet.groups() == groups and sorted(fleet.hooked()) == sorted(cluster.hosts)
+
+
+def test_hosts_that_can_never_be_emptied_are_not_tried_and_halt_nothing(cluster, fleet):
+    fleet.add_site("lima", full=2, **OVER_HALF_FULL)
+    fleet.add_site("oslo", full=1, spares=1)
+    why = cluster.cli("fleet", "roll", "--dry-run")["why_stranded"]
+    assert set(why) == {"lima0", "lima1"} and "short" in why["lima0"]
+
+    roll = cluster.cli("fleet", "roll", expect=FAILED)
+    assert roll["state"] == "incomplete"
+    assert fleet.steps() == {
+        "lima0": "skipped",
+        "lima1": "skipped",
+        "oslo0": "done",
+        "oslo1": "done",
+    }
+    assert [move["source"] for move in cluster.cli("migration", "list")] == ["oslo0"]
+
+
+def test_a_host_that_fails_its_check_gets_no_vms(cluster, fleet):
+    fleet.add_site("oslo", full=1, spares=1)
+    check = 'echo "$1 is unwell"; test "$1" != oslo1'
+    roll = cluster.cli("fleet", "roll", "--check", check, expect=FAILED)
+    spare = roll["hosts"][1]
+    assert spare["step"] == "failed" and spare["hook_output"] == ["oslo1 is unwell"]
+    assert fleet.hosts_that_are("cordoned") == {"oslo1"}
+    assert cluster.placement() == {("oslo0", "running")}
+
+    cluster.cli("fleet", "accept", "oslo1")
+    assert cluster.cli("fleet", "resume")["state"] == "done"
+
+
+def test_a_host_that_is_skipped_keeps_its_vms(cluster, fleet):
+    fleet.add_site("oslo", full=2, spares=1)
+    held = fleet.hold("oslo2")
+    runner = fleet.roll()
+    wait_until(fleet.hooked, "the first hook")
+    assert "its turn has come" in cluster.cli.error("fleet", "skip", "oslo2", expect=FAILED)
+    cluster.cli("fleet", "skip", "oslo0")
+    held.unlink()
+    wait_until(lambda: not runner.running(), "the roll to end")
+    assert fleet.steps() == {"oslo0": "skipped", "oslo1": "done", "oslo2": "done"}
+    assert {vm["host"] for name, vm in cluster.vms().items() if "oslo0" in name} == {"oslo0"}

@@ -58,3 +58,15 @@ the mark is the sticky bit. The tests are in `test_meant_files.py`.
 
 A paused VM was busy for as long as its dump took. A deadline would have failed slow readers and still have held a drain up. Now the dump holds
 nothing, and checks around each chunk that the VM has not been let run. The test is `test_nor_does_a_stalled_one_hold_up_an_order_for_a_paused_vm`.
+A running guest that cannot be forked is busy only until its stop lapses.
+
+## A damaged frame in a template
+
+One flipped bit failed every drain of its host, and nothing said which host was wrong. We weighed three mends.
+
+- Send the damaged frame as if it were no template's. The drain would pass, and the VMs would keep the damage without a word.
+- Check every template before each drain. That hashes 12 GiB on the customer's host, for a fault that hardly any drain meets.
+- Check after an audit has failed, on both hosts, and mend the frame from the file. We chose this. It costs the first drain, and nothing otherwise.
+
+A frame whose bit is stuck does not stay mended, and the host says so. Nor can a host mend frames that came with a migration, since it has no
+file for them. The test is `test_a_host_with_a_damaged_template_is_named_and_can_be_emptied`.

@@ -44,10 +44,11 @@ Result<Report> show(const Client& client, const std::string& name) {
 Result<Report> check(const Client& client, const std::string& name) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(name));
   ASSIGN_OR_RETURN(const api::HostCheck found, agent.check_host());
-  const bool sound =
-      found.problems().empty() && found.frames_leaked() == 0 && found.wrong_counts() == 0;
-  const std::string verdict =
-      sound ? "every reference count matches the page tables" : "the reference counts are wrong";
+  const bool counts_match = found.frames_leaked() == 0 && found.wrong_counts() == 0;
+  const bool sound = counts_match && found.problems().empty();
+  const std::string verdict = !counts_match ? "the reference counts are wrong"
+                              : sound       ? "every reference count matches the page tables"
+                                            : "it has a problem";
   Json json = as_json(found);
   // These are for rolls and drains, and no part of the check.
   for (const char* field : {"agent_age_ms", "machine_age_ms", "inbound_migrations"})

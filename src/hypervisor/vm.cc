@@ -96,6 +96,7 @@ void Vm::pause_or_resume() {
       is<copy_state::Lent, copy_state::Quarantined, copy_state::Gone, copy_state::Saved>()) {
     execution_.pause();
   } else if (started_) {
+    ++resumptions_;
     execution_.resume();
     if (on_resume) on_resume(*this);
   }

@@ -126,6 +126,8 @@ class Vm {
   // By an operator.
   bool paused() const { return metadata_.paused; }
   void set_paused(bool paused);
+  // How often it has been let run. While that stays the same, so does a stopped guest's memory.
+  uint64_t resumptions() const { return resumptions_; }
 
   // Faults.
 
@@ -178,6 +180,7 @@ class Vm {
   bool started_ = false;
   bool waiting_for_memory_ = false;
   int stops_ = 0;
+  uint64_t resumptions_ = 0;
   uint64_t splits_ = 0;
   RateMeter split_rate_{2s};
 };

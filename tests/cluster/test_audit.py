@@ -1,7 +1,9 @@
 """A frame that changes behind the system's back must be neither committed, served nor sent back."""
 
+import random
+
 import pytest
-from harness import PAGE, GuestClient, apply_herd
+from harness import ABORTED, MIB, PAGE, GuestClient, apply_herd, wait_until
 
 
 def frames_in(host):
@@ -83,3 +85,34 @@ def test_a_forged_balance_reaches_neither_a_client_nor_the_source(
     assert status["mismatches"] == [{"vm": name, "first_page": 5, "last_page": 5, "shared": False}]
     page = GuestClient(home)("GET", 5)
     assert page.startswith(b"BALANCE=1000") and (b"kept" in page) == written_on_loan
+
+
+@pytest.mark.parametrize("victim", "ab")
+@pytest.mark.parametrize("made", ["generated", "imported"])
+def test_a_host_with_a_damaged_template_is_named_and_can_be_emptied(
+    cluster, tmp_path, victim, made
+):
+    cluster.add_hosts("a", "b", memory="32MiB")
+    (tmp_path / "image").write_bytes(random.Random(1).randbytes(2 * MIB))
+    contents = ("--size", "2MiB") if made == "generated" else ("--from", tmp_path / "image")
+    cluster.cli("template", "create", "t", "--host", "a", *contents)
+    cluster.cli("template", "copy", "t", "--to", "b")
+    flags = ("--host", "a", "--template", "t", "--paused", "--private-fraction", 0)
+    cluster.cli("vm", "create", "v", *flags)
+    sound = cluster.cli.run("vm", "dump", "v").stdout
+    frames = frames_in(cluster.hosts[victim]).items()
+    page = next(
+        sound[at : at + PAGE] for at in range(MIB, 2 * MIB, PAGE) if any(sound[at : at + PAGE])
+    )
+    flip_a_bit(cluster.hosts[victim], {at: data for at, data in frames if data == page})
+
+    assert "audit" in cluster.cli("drain", "a", "--to", "b", expect=ABORTED)["reason"]
+    (problem,) = wait_until(
+        lambda: cluster.cli("host", "check", victim, expect=None)["problems"], "the damage"
+    )
+    assert f"host {victim}" in problem and f"in page {sound.index(page) // PAGE};" in problem
+    assert victim == "b" or problem.endswith("may have read the damage: v")
+    assert [each["host"] for each in cluster.cli("template", "list") if each["problem"]] == [victim]
+    wait_until(lambda: "memory-damaged" in str(cluster.cli("events")), "the event")
+    assert cluster.cli("drain", "a", "--to", "b")["source_empty"]
+    assert cluster.cli.run("vm", "dump", "v").stdout == sound

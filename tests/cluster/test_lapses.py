@@ -11,7 +11,6 @@ import pytest
 import redis
 from harness import BIN, DONE, FAILED, MIB, GuestClient, apply_herd, wait_until
 from harness.intruder import etcdctl
-from test_known_defects import known_defect, promise
 
 
 @contextlib.contextmanager
@@ -109,15 +108,20 @@ def test_a_slow_reader_does_not_keep_a_dumped_vm_stopped(cluster, large):
         assert (dump.returncode, read + len(rest)) == (DONE, 128 * MIB), errors
 
 
-@known_defect("a paused VM is read in place, with no deadline")
-def test_nor_does_a_stalled_one_keep_a_paused_vm_from_being_resumed(cluster, large):
+@pytest.mark.parametrize("order", ["resume", "delete", "drain"])
+def test_nor_does_a_stalled_one_hold_up_an_order_for_a_paused_vm(cluster, large, order):
+    cluster.add_host("other")
     cluster.cli("vm", "pause", large["name"])
     with command(cluster, "vm", "dump", large["name"]) as dump:
         assert dump.stdout.read(MIB)
-        time.sleep(6)  # A running VM is let go within five seconds.
-        with command(cluster, "vm", "resume", large["name"]) as resume:
-            _, errors = resume.communicate()
-        promise(resume.returncode == DONE, errors)
+        if order == "drain":
+            assert cluster.cli("drain", "a", "--to", "other")["source_empty"]
+        else:
+            cluster.cli("vm", order, large["name"])
+        if order == "resume":
+            cluster.cli("vm", "pause", large["name"])
+        _, errors = dump.communicate()
+        assert dump.returncode == FAILED and b"the dump is incomplete" in errors
 
 
 def test_the_page_map_of_a_vm_that_goes_meanwhile_is_an_error(cluster):

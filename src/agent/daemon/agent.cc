@@ -251,6 +251,18 @@ Cached<api::Census> census_of(Host& host) {
           }};
 }
 
+// The audit cannot tell which host is wrong, so each looks at its own memory. Only the source has
+// the mismatches, and both have the reason.
+void scrub_if_audit_failed(Host& host, EventLog& events, const api::Migration& status) {
+  if (status.mismatches().empty() && status.reason().find("the audit failed") == std::string::npos)
+    return;
+  host.platform.spawn("scrub", [&host, &events, id = status.id()] {
+    for (Part* const part : host.all_parts()) {
+      for (const std::string& found : part->scrub()) events.note({"memory-damaged", found, id});
+    }
+  });
+}
+
 // Other threads are using everything, so the process ends without unwinding.
 [[noreturn]] void quit(const Status& why) {
   if (!why.ok()) spdlog::error("{}", message_of(why));
@@ -494,7 +506,10 @@ Status run_agent(const AgentOptions& options) {
             &unmade,
             [&] { return state_folder.check_alone(); },
             [&, program = guest_program()] { return check_program(options.name, program); }};
-  Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
+  Migrations migrations(host, [&](const api::Migration& status) {
+    events.note_ending(status);
+    scrub_if_audit_failed(host, events, status);
+  });
   Cached<api::Census> census = census_of(host);
   ports.monitor().watch(host, migrations, census);
 

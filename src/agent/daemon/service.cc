@@ -212,6 +212,7 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
   return serve(context, reply, [&] {
     const Migrations::History history = migrations_->history();
     const Status program = host_->check_program();
+    const std::vector<std::string> damage = parts_->templates.damage();
     const MutexLock one_at_a_time(recounting_);
     Recount walk(host_->store());
     const Locked locked(host_->lock, /*background=*/true);
@@ -229,6 +230,7 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
     check.set_frames_mapped(recount.mapped);
     check.set_frames_leaked(recount.leaked);
     check.set_wrong_counts(recount.wrong);
+    check.mutable_problems()->Add(damage.begin(), damage.end());
     if (!program.ok()) check.add_problems(message_of(program));
     if (recount.leaked > 0)
       check.add_problems(fmt::format("{} frames are in use but nothing maps them", recount.leaked));

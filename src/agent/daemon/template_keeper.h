@@ -18,6 +18,7 @@ class TemplateKeeper final : public Part {
   // Returns once the agent's end would take no last copy with it. Meanwhile it tries to write their
   // files, and says in the log what it waits for.
   void wind_up() override;
+  std::vector<std::string> scrub() override { return templates_.scrub(); }
   void add_kept(api::Emptiness& kept) override;
 
  private:

@@ -18,6 +18,9 @@ class Part {
   virtual void start() {}
   // The agent has been told to end, and takes no more VMs. It goes on when this returns.
   virtual void wind_up() {}
+  // An audit has failed, so this host's memory may be bad. Mends what it can, and says what it
+  // found.
+  virtual std::vector<std::string> scrub() { return {}; }
 
   // These two may be asked at any time, also before `recover`, and must not block.
   virtual void describe(api::Host& /*host*/) const {}

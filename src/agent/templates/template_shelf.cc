@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "agent/templates/template_scrub.h"
+
 namespace caravan {
 namespace {
 
@@ -137,6 +139,7 @@ api::Template TemplateShelf::describe(const TemplateIdentity& identity) const {
     description.set_frames(host_.store().frames_of(index.entries().at(*slot)));
     description.set_held(index.held(*slot));
   }
+  if (description.held()) description.set_problem(damage_);
   if (description.held() && !description.on_disk())
     description.set_problem("it is not on disk, so a reboot would lose it; see the agent's log");
   return description;
@@ -305,6 +308,17 @@ Status TemplateShelf::repair() {
   }
   const std::optional<TemplateIdentity> identity = held();
   return identity && !on_disk(identity->digest) ? write_from_memory() : ok();
+}
+
+std::string TemplateShelf::scrub() {
+  const std::optional<TemplateIdentity> identity = held();
+  if (!identity) return "";
+  const TemplateFile file =
+      on_disk(identity->digest) ? files_.at(identity->digest) : TemplateFile();
+  std::string found = scrub_template(host_, *identity, entry()->frames.slots(), folder_,
+                                     file.has_label() ? &file : nullptr);
+  if (!found.empty()) warn_of_template(host_, name_, damage_ = found);
+  return found;
 }
 
 // For the held copy. It has no recipe, since that may be what is wrong with the file.

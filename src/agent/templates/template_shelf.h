@@ -67,10 +67,14 @@ class TemplateShelf {
   void note_problem(const std::string& digest, const std::string& problem) REQUIRES(host_lock);
   // Finds and reads the files, and writes the held copy's again if it is missing or wrong.
   Status repair() REQUIRES(host_lock);
+  // The other way round: see `scrub_template`.
+  std::string scrub() REQUIRES(host_lock);
 
   // These may run beside a change.
 
   uint64_t repairs() const REQUIRES(host_lock) { return repairs_; }  // Files written again.
+  // What a scrub last found wrong. Bad memory stays bad, so this lasts as long as the agent.
+  const std::string& damage() const REQUIRES(host_lock) { return damage_; }
   // Whether `repair` has anything to do, as far as a glance at the files shows.
   bool needs_repair() REQUIRES(host_lock);
   // Whether any of these files has yet to be taken up.
@@ -95,6 +99,7 @@ class TemplateShelf {
   const std::string name_;
   std::map<std::string, TemplateFile> files_ GUARDED_BY(host_lock);  // By digest.
   std::vector<std::string> taken_up_ GUARDED_BY(host_lock);
+  std::string damage_ GUARDED_BY(host_lock);
   uint64_t repairs_ GUARDED_BY(host_lock) = 0;
 };
 

@@ -280,6 +280,26 @@ std::set<std::string> Templates::hung() const {
   return names;
 }
 
+std::vector<std::string> Templates::scrub() {
+  std::vector<std::string> lines;
+  const Locked locked(host_.lock);
+  for (const std::string& name : names()) {
+    if (const std::string found = Exclusive(*this, name)->shelf.scrub(); !found.empty())
+      lines.push_back(fmt::format("template {}: {}", name, found));
+  }
+  return lines;
+}
+
+std::vector<std::string> Templates::damage() const {
+  std::vector<std::string> lines;
+  const Locked locked(host_.lock);
+  for (const auto& [name, state] : states_) {
+    if (const std::string& found = state->shelf.damage(); !found.empty())
+      lines.push_back(fmt::format("template {}: {}", name, found));
+  }
+  return lines;
+}
+
 std::map<std::string, uint64_t> Templates::repairs() const {
   const Locked locked(host_.lock);
   std::map<std::string, uint64_t> counts;

@@ -61,6 +61,10 @@ class Templates {
   // The same, for a caller who will count on the answer. No request that has made one of these
   // copies can be undone afterwards.
   api::TemplateList confirm(const std::set<std::string>& names);
+  // Checks the memory of all that are held, and mends what it can. Gives a line for each that was
+  // damaged.
+  std::vector<std::string> scrub();
+  std::vector<std::string> damage() const;  // The same, of every scrub so far.
   // How often each one's file has been written again.
   std::map<std::string, uint64_t> repairs() const;
   std::set<std::string> hung() const;  // The names that wait for a disk which hangs.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <vector>
 
 namespace caravan {
@@ -104,45 +105,84 @@ class Fork final : public Reclaimable {
   bool gave_way_ = false;
 };
 
-// A VM that is not paused goes on by itself at `lapses_at`.
-Status stream_in_place(Host& host, const Vm& vm, Instant lapses_at, const ChunkWriter& write)
-    REQUIRES(host_lock) {
-  const GuestMemory& memory = vm.memory();
-  Status written;
-  for (uint32_t next = 0; next < memory.ram_pages() && written.ok();) {
-    std::vector<PageNumber> pages(std::min(kChunkPages, memory.ram_pages() - next));
-    for (PageNumber& page : pages) page = PageNumber{next++};
-    const std::unique_ptr<PageReader> reader = memory.read(pages);
-    host.lock.unlocked([&] {
-      api::Chunk chunk;
+// A stopped VM, which is read where it is. This does not hold it, and fails if it changes.
+class InPlace {
+ public:
+  InPlace(Host& host, const std::string& name, Instant lapses_at) REQUIRES(host_lock)
+      : host_(host), vm_(host.hypervisor.find(name)), lapses_at_(lapses_at) {}
+
+  Status stream(const ChunkWriter& write) const REQUIRES(host_lock) {
+    for (uint32_t next = 0; next < size_;) {
+      std::vector<PageNumber> pages(std::min(kChunkPages, size_ - next));
+      for (PageNumber& page : pages) page = PageNumber{next++};
+      ASSIGN_OR_RETURN(const api::Chunk chunk, read(pages));
+      Status written;
+      host_.lock.unlocked([&] { written = check_written(write(chunk)); });
+      RETURN_IF_ERROR(written);
+    }
+    return ok();
+  }
+
+ private:
+  Result<api::Chunk> read(const std::vector<PageNumber>& pages) const REQUIRES(host_lock) {
+    RETURN_IF_ERROR(check_unchanged());
+    const std::unique_ptr<PageReader> reader = vm_->memory().read(pages);
+    api::Chunk chunk;
+    host_.lock.unlocked([&] {
       chunk.mutable_data()->resize(pages.size() * kPageBytes);
       reader->copy_to(std::as_writable_bytes(std::span(*chunk.mutable_data())));
-      if (reader->failed()) {
-        written = error(Code::kDataLoss, "the process of VM {} has died", vm.name());
-      } else if (host.lock.now() >= lapses_at) {
-        written =
-            error(Code::kAborted,
-                  "the dump is incomplete: VM {0} has run on; run `caravan vm pause {0}` first",
-                  vm.name());
-      } else {
-        written = check_written(write(chunk));
-      }
     });
+    RETURN_IF_ERROR(check_unchanged());
+    if (reader->failed())
+      return error(Code::kDataLoss, "the process of VM {} has died", vm_->name());
+    return chunk;
   }
-  return written;
-}
+
+  Status check_unchanged() const REQUIRES(host_lock) {
+    if (host_.lock.now() >= lapses_at_) {
+      return error(Code::kAborted,
+                   "the dump is incomplete: VM {0} has run on; run `caravan vm pause {0}` first",
+                   vm_->name());
+    }
+    if (vm_->resumptions() == resumptions_ && vm_->metadata().standing == standing_ &&
+        host_.hypervisor.find(vm_->name()) == vm_)
+      return ok();
+    return error(Code::kAborted, "the dump is incomplete: VM {} has been resumed, moved or deleted",
+                 vm_->name());
+  }
+
+  Host& host_;
+  const std::shared_ptr<Vm> vm_;
+  const Instant lapses_at_;
+  const uint32_t size_ = vm_->memory().ram_pages();
+  const uint64_t resumptions_ = vm_->resumptions();
+  const Standing standing_ = vm_->metadata().standing;
+};
 
 }  // namespace
 
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
   const Locked locked(host.lock);
   Fork fork(host);
+  std::optional<InPlace> in_place;
+  std::optional<Status> streamed;
+  std::optional<Thread> streaming;
   RETURN_IF_ERROR(with_vm_stopped(host, name, Activity::kDumping, [&](Vm& vm) REQUIRES(host_lock) {
     const Instant lapses_at = prolong_stop(host, vm);
-    const bool forks = lapses_at != kNever && !vm.memory().mapped_by_kernel();
-    return forks ? fork.take(vm) : stream_in_place(host, vm, lapses_at, write);
+    if (lapses_at != kNever && !vm.memory().mapped_by_kernel()) return fork.take(vm);
+    in_place.emplace(host, name, lapses_at);
+    if (lapses_at == kNever) return ok();
+    // A running VM is busy only until its stop lapses, however long the reader takes.
+    streaming.emplace(host.platform, "dump", [&] {
+      const Locked reading(host.lock);
+      streamed = in_place->stream(write);
+    });
+    host.lock.wait_until([&] { return streamed.has_value(); }, lapses_at - host.lock.now());
+    return ok();
   }));
-  return fork.stream(name, write);
+  if (!streaming) return in_place ? in_place->stream(write) : fork.stream(name, write);
+  host.lock.unlocked([&] { streaming.reset(); });
+  return streamed.value_or(ok());
 }
 
 }  // namespace caravan

@@ -13,7 +13,8 @@ namespace caravan {
 // agent alone, so nothing is left if that dies. The dump fails if a VM or a migration needs
 // those frames.
 //
-// A paused VM needs no frames, so it can be dumped on a full host. It is busy meanwhile. A fork
+// A paused VM needs no frames, so it can be dumped on a full host. The dump fails if the VM is
+// resumed, moved or deleted meanwhile, so a reader that stalls holds nothing up. A fork
 // would cost a guest that is `mapped_by_kernel` its process, so that is read in the same way, and
 // must be paused unless a few seconds will do.
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write);

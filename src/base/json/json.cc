@@ -77,7 +77,7 @@ void note_unknown_figures(Json& host) {
       "incarnation", "cordoned_by", "cordon_reason", "version", "pid"};
   Json unknown = Json::array();
   for (const auto& [name, value] : host.items()) {
-    const bool given = value != 0 && value != "" && !value.empty();
+    const bool given = value != Json(value.type());
     if (host.at("pid") != 0 || given || kKnown.contains(name)) continue;
     unknown.push_back(name);
     if (value.is_number()) value = nullptr;

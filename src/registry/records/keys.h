@@ -32,9 +32,11 @@
 //   vms-on/~/UID              an epoch and a name: a revival has passed over every copy up to that
 //   overruled/UID/NAME        a generation: a revival or a deletion has passed over the
 //                             copy of any host that has yet to speak in that
+//   overruled/UID/~           the epoch in which it was deleted with its host
 //   guessed/UID               records::Vm, as the deletion of its host recorded it on a peer
 //   findings/NAME/HOST        records::Finding; see inventory.h
-//   findings-on/HOST/NAME     an index of those, with the same value
+//   findings-on/HOST/NAME     an index of those, with the same value. A revival's question to the
+//                             host that it passes over is only here
 //
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against

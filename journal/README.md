@@ -75,6 +75,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [decisions-in-the-protocol.md](decisions-in-the-protocol.md) | The decisions that moved from the two ends into the machines |
 | [judging-inventories.md](judging-inventories.md), [generations.md](generations.md) | Hosts report and the registry judges; how it finds that it has lost data, and whom it awaits |
 | [presence.md](presence.md) | Heartbeats that stay in the members, events in one try, and a drain's round trips |
+| [slow-members.md](slow-members.md) | A member that is slow, a failed handshake, a far host, an election, and how long a dead host is believed |
 | [templates-by-digest.md](templates-by-digest.md) | A template's file by its digest, and its name as a tag |
 | [hook-defaults.md](hook-defaults.md) | Why a roll never guesses whether its hook reboots |
 | [placement-and-growth.md](placement-and-growth.md) | Placement by the room that is left after growth |
@@ -121,4 +122,4 @@ The independent checks, testers and reviews that the entries name were AI models
 | [local.md](local.md) | A drain without the centre |
 | [joining.md](joining.md) | Tokens, renewal by the members, and the drainer |
 | [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
-| [catalogue.md](catalogue.md) | Listings from a member's memory |
+| [catalogue.md](catalogue.md) | Reads from a member's memory, and writes in batches |

@@ -1,21 +1,50 @@
-# Listings come from a member's memory
+# Members answer from memory, and write in batches
 
-**Problem.** A command read raw ranges of etcd and filtered them itself. Only a selector with `site` had an index. Among 2,000 hollow hosts with 81,000 VMs, on a machine at a load of 170,
-`vm list --limit 20` took 3.2 to 3.5 s, `vm list --selector site=s1` 3.8 to 4.5 s, and `host list --selector rack=r3` 0.8 s. Three quarters of the bytes under `hosts/` are rosters, which `host list` does not need.
+**Problem.** On separate machines the registry coped with 2,500 hosts. With 5,000, a restart of the agents gave up 2,770 live hosts, and with 10,000 three quarters of a wave of drains failed.
+No member was over 55% busy. Each call went to etcd three to seven times in series, and seven in ten of the log's entries only read. A drain of one site read every host, which is 18 MB at 10,000.
+
+## What a member keeps
 
 | option | why, or why not |
 | --- | --- |
-| An index in etcd for each label and template | Each is one more write in a commit or a registration, and must be built for the data of 0.1.0. It does nothing for a whole listing. |
+| An index in etcd for each label and template | Each is one more write in a commit or a registration, and must be built for older data. It does nothing for the hosts' calls. |
 | The member reads etcd and filters | It saves the network, but not etcd. For each page of a range, etcd 3.4 walks all the rest, and a review measured 14 s of its processor for 400,000 VMs. |
-| **Each member keeps a copy, and follows etcd** | Any filter is a scan in memory. It costs memory, and a whole read at the member's start. |
+| Decoded hosts and VMs, with a call of their own for listings | This was the first catalogue, which 52777e92 took out. It serves only listings, and a command that meets an older member fails. |
+| **Every key, with half a minute of history, behind the same `Store`** | Every read in the registry is served without a change to its code, and so is the heartbeats' watch. It costs memory, and a whole read at the member's start, during which etcd answers. |
 
-Only the third was built. It made the index by site needless, whose last commit is 5e9dee1.
+A listing of hosts is an ordinary read with a hint, the `HostPick`. A store may ignore that, since its caller filters the answer again. So there is one path for a new member, an old one and the simulator.
 
-A query first asks etcd for its revision, and waits until the copy has come that far. So it is as fresh as the plain read that it replaces. A member that is cut off refuses it, and nothing that decides a commit reads the copy.
-The pages of one listing may be of different revisions. They go by name, so a VM that moves meanwhile is listed once.
+## How fresh a read is
 
-The heartbeats' watch was opened afresh at each tick. etcd attends to a watch that begins in the past only every 100 ms, which each command would have waited for. So a watch is now kept for as long as it is read every few seconds.
+A read first asks etcd for its revision, and waits until the copy has come that far. etcd 3.4 can answer a plain read from the past just after a pause, so the barrier of an `ordered` read still goes through the log.
 
-The same look found that a host which fetches a template was told of all its holders, at five keys each. It now gets 64, with its neighbours first.
+| option for that barrier | why, or why not |
+| --- | --- |
+| A plain read, trusted if the member has not stood still | It rests on a clock, which stops with a virtual machine. Conclusions from absence must not. |
+| Ask a majority for their term | That is a part of Raft, written again. |
+| **The log, once for a call, shared by the calls that come together** | Nobody can tell when within a call its reads were made. So one barrier or one write of its own, after its arrival, covers all of them. |
 
-[ten-thousand-hosts.md](ten-thousand-hosts.md) has what this gained.
+A compaction drops the erasures of its own revision without a word to a watch that lags. So before the copy takes changes that come late, it checks that its revision has not been compacted, and is otherwise loaded afresh.
+
+## Writes
+
+Writes that gather while two are under way go as the parts of one transaction, if none touches a key that another writes. A commit, a leased key and a large write go alone.
+etcd 3.4 does not count a nested write against its quota, so a batch carries a write in the branch that is never taken.
+
+## Ranks
+
+Heartbeats with news may hold 192 of a member's 768 threads, and calls of the lowest rank 320. Beyond that a call is told at once that the registry is busy, so the steps of a commit always find a thread.
+A queue of calls without threads needs gRPC's callback interface, and so another way to vet callers than `ApiServer`'s, which goes by the thread. It was not built.
+
+## What it gained
+
+Counts for one real agent and a lone member, which `test_large_fleet.py` prints if it fails. The earlier ones are a review's, with three members.
+
+| entries in etcd's log | cc9486b8 | now | goal |
+| --- | --- | --- | --- |
+| A restart, alone | 31 | 15 to 16 | 3 |
+| A drain, alone | 73 | 26 | 12 |
+
+That is about one for each call, so what is left is the number of calls.
+
+A busy machine of 32 cores cannot answer these questions, so they go to separate machines: do 10,000 hosts start, restart and outlast a standstill of the members in the time that is wanted, and do 1,000 drains at once all commit?

@@ -3,8 +3,17 @@
 import re
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
-from common import TEMPLATE_PAGES, caravan, etcd_members, etcd_metrics, in_parallel, spread
+from common import (
+    TEMPLATE_PAGES,
+    caravan,
+    etcd_members,
+    etcd_metrics,
+    host_name,
+    in_parallel,
+    spread,
+)
 
 LONE_DRAINS = 5
 
@@ -31,6 +40,40 @@ def idle(bandwidth):
         "vm_list_s": spread(_timed("vm", "list")[0] for _ in range(3)),
         "placed_and_admitted_s": spread(placements),
     } | _drain_figures(drains)
+
+
+def counts():
+    """The members' counters, summed. Subtract two of these to see what something has cost."""
+    totals = Counter()
+    for member in etcd_members():
+        page = etcd_metrics(*member)
+        for name, count in re.findall(r"^caravan_member_(\w+)_total (\S+)$", page, re.MULTILINE):
+            totals[name] += int(float(count))
+    return totals
+
+
+def listings():
+    """How many seconds the common listings take."""
+    commands = ["host list", "host list --selector site=s1", "vm list --limit 20", "vm list"]
+    commands += ["vm list --selector site=s1", "drain h0005 --dry-run"]
+    return {each: spread(_timed(*each.split())[0] for _ in range(3)) for each in commands}
+
+
+def wave(numbers, bandwidth):
+    """Drains these hosts at once, and says how long the commands took."""
+    names = list(map(host_name, numbers))
+
+    def drain(name):
+        return _timed("drain", name, "--bandwidth", bandwidth, check=False)
+
+    with ThreadPoolExecutor(len(names)) as pool:
+        ends = list(pool.map(drain, names))
+    return {
+        "drains": Counter(end.get("state", "failed") for _, end in ends),
+        "command_s": spread(seconds for seconds, _ in ends),
+        "migration_s": spread(end.get("seconds", 0) for _, end in ends),
+        "reasons": Counter(str(end.get("error") or end.get("reason"))[:120] for _, end in ends),
+    }
 
 
 def roll(parallel, bandwidth, hook):

@@ -98,9 +98,12 @@ std::pair<const char*, const char*> words_for(Health health) {
 }
 
 Result<Report> status(const Program& program, const Client& client) {
-  ASSIGN_OR_RETURN(const std::vector<View> views, survey(program, client));
+  ASSIGN_OR_RETURN(std::vector<View> views, survey(program, client));
+  member::add_causes(views, unix_ms());
   const Health health = member::health_of(views);
-  const auto [state, sentence] = words_for(health);
+  auto [state, sentence] = words_for(health);
+  if (std::ranges::count(views, View::UNREACHABLE, &View::state) == std::ssize(views))
+    sentence = "No member can be reached from here, for the reasons above.";
   Json json = {{"state", state}, {"leader", nullptr}, {"members", Json::array()}};
   std::vector<Row> rows = {{"MEMBER", "URL", "STATE", "SIZE", "IN USE", "QUOTA"}};
   std::string details;
@@ -109,12 +112,15 @@ Result<Report> status(const Program& program, const Client& client) {
     awaited = std::max(awaited, view.awaited_hosts());
     Json& entry = json["members"].emplace_back(as_json(view));
     for (const char* inner :
-         {"seats", "cluster_id", "listed", "awaited_hosts", "disputed", "copied"})
+         {"seats", "cluster_id", "listed", "awaited_hosts", "disputed", "copied", "unix_ms"})
       entry.erase(inner);
     if (view.leader()) json["leader"] = view.name();
     const auto size = [](uint64_t bytes) { return bytes == 0 ? "-" : format_bytes(bytes); };
     rows.push_back({view.name().empty() ? "-" : view.name(), view.url(),
-                    view.leader() ? "leader" : entry["state"].get<std::string>(),
+                    view.leader() ? "leader"
+                    : view.slow() && view.state() == View::WORKING
+                        ? "slow"
+                        : entry["state"].get<std::string>(),
                     size(view.size_bytes()), size(view.used_bytes()), size(view.quota_bytes())});
     if (!view.detail().empty())
       details +=

@@ -12,21 +12,27 @@
 #include "registry/recovery/strays.h"
 #include "security/dialling.h"
 #include "security/grpc_security.h"
+#include "security/handshake.h"
 
 namespace caravan::member {
 namespace {
 
 constexpr Duration kDescribe = 4s;
+constexpr Duration kPace = 2s;
 constexpr Duration kChange = 15s;
 // etcd cannot defragment while it gives a snapshot, and answers nobody while it waits to.
 constexpr int kStallSeconds = 10;
 
-Result<std::shared_ptr<grpc::Channel>> channel_to_member(const std::string& url,
-                                                         const Security& security) {
+Result<HostPort> address_in(const std::string& url, const Security& security) {
   absl::string_view address = absl::StripSuffix(url, "/");
   if (!absl::ConsumePrefix(&address, security ? "https://" : "http://"))
     return invalid("{} must begin with {}", url, security ? "https://" : "http://");
-  ASSIGN_OR_RETURN(const HostPort member, HostPort::parse(std::string(address)));
+  return HostPort::parse(std::string(address));
+}
+
+Result<std::shared_ptr<grpc::Channel>> channel_to_member(const std::string& url,
+                                                         const Security& security) {
+  ASSIGN_OR_RETURN(const HostPort member, address_in(url, security));
   const auto own = security ? security->credentials() : nullptr;
   return channel_to(member,
                     own ? grpc::SslCredentials({own->authority, own->key, own->certificate})
@@ -46,7 +52,7 @@ std::vector<View> describe_all(const std::vector<std::string>& urls, const Secur
 }  // namespace
 
 MemberClient::MemberClient(std::string url, const Security& security)
-    : url_(std::move(url)), channel_(channel_to_member(url_, security)) {}
+    : url_(std::move(url)), security_(security), channel_(channel_to_member(url_, security)) {}
 
 template <typename Request, typename Response>
 Result<Response> MemberClient::call(grpc::Status (Member::Stub::*method)(grpc::ClientContext*,
@@ -64,6 +70,8 @@ Result<Hash> MemberClient::hash(const HashRequest& request) {
   return call(&Member::Stub::GetHash, request, kHashing);
 }
 
+Result<Pace> MemberClient::pace() { return call(&Member::Stub::GetPace, Nothing(), kPace); }
+
 Result<View> MemberClient::view() { return call(&Member::Stub::Describe, Nothing(), kDescribe); }
 
 View MemberClient::describe() {
@@ -73,7 +81,10 @@ View MemberClient::describe() {
   if (absl::IsUnimplemented(answer.status())) {
     view.set_detail("it is a bare etcd, which `caravan etcd serve` must replace");
   } else if (!answer.ok()) {
-    view.set_detail(message_of(answer.status()));
+    const std::string failure = message_of(answer.status());
+    const std::string fault =
+        handshake_fault(failure, address_in(url_, security_).value_or(HostPort()), security_);
+    view.set_detail(fault.empty() ? failure : fault);
   }
   return view;
 }

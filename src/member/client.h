@@ -30,6 +30,7 @@ class MemberClient {
   Status remove_seat(const Seat& seat);
   Status defragment();
   Result<Hash> hash(const HashRequest& request);
+  Result<Pace> pace();
 
  private:
   template <typename Request, typename Response>
@@ -38,6 +39,7 @@ class MemberClient {
                         const Request& request, Duration patience);
 
   std::string url_;
+  Security security_;
   Result<std::shared_ptr<grpc::Channel>> channel_;
 };
 

@@ -14,6 +14,9 @@ enum class Health { kHealthy, kDegraded, kAwaitsUpgrade, kFull, kNoLeader };
 
 Health health_of(const std::vector<View>& views);
 
+// Adds to the views' details what shows only beside the others, or beside the caller's clock.
+void add_causes(std::vector<View>& views, int64_t now_unix_ms);
+
 // The upgrade turns etcd's own access control off, after which a bare etcd lets any certificate
 // write. So this fails unless every member is seen to be ours, or the data is open already.
 Status check_may_upgrade(const std::vector<View>& views);
@@ -29,7 +32,13 @@ std::vector<View> to_defragment(const std::vector<View>& views);
 // Whether the alarm that stops writes can be cleared, with room to spare.
 bool has_room(const std::vector<View>& views);
 
+struct Counts {
+  uint64_t calls = 0;
+  uint64_t reads_from_memory = 0;
+  uint64_t transactions = 0;
+  uint64_t log_entries = 0;
+};
 // In Prometheus's text format.
-std::string metrics_of(const View& view, uint64_t calls);
+std::string metrics_of(const View& view, const Counts& counts);
 
 }  // namespace caravan::member

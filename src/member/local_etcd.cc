@@ -5,10 +5,13 @@
 #include <grpcpp/impl/codegen/client_unary_call.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/support/sync_stream.h>
+#include <httplib.h>
 
+#include "base/process.h"
 #include "member/client.h"
 #include "proto/etcd.pb.h"
 #include "registry/records/keys.h"
+#include "registry/records/validation.h"
 #include "security/grpc_security.h"
 
 namespace caravan::member {
@@ -19,6 +22,7 @@ using grpc::internal::RpcMethod;
 
 constexpr Duration kLook = 1s;
 constexpr Duration kWrite = 10s;
+constexpr Duration kElection = 3s;
 
 std::shared_ptr<grpc::Channel> dial_socket(const std::string& socket) {
   grpc::ChannelArguments arguments = direct_channel_arguments(kMaintenance);
@@ -27,6 +31,17 @@ std::shared_ptr<grpc::Channel> dial_socket(const std::string& socket) {
 }
 
 }  // namespace
+
+Status check_etcd_version() {
+  const Result<std::string> said = output_of({"etcd", "--version"});
+  if (!said.ok()) return ok();  // The start of etcd fails too, and says better why.
+  const std::string line = said->substr(0, said->find('\n'));
+  if (line.starts_with("etcd Version: 3.4.")) return ok();
+  return error(Code::kFailedPrecondition,
+               "the etcd in $PATH says '{}', but a member reads etcd's private files, and knows "
+               "only those of version 3.4; install Debian 12's etcd-server and etcd-client",
+               printable(line));
+}
 
 LocalEtcd::LocalEtcd(const Folder& folder, std::string token)
     : folder_(folder), channel_(dial_socket(folder.socket())), token_(std::move(token)) {}
@@ -100,6 +115,47 @@ Status LocalEtcd::snapshot(const Sink& sink) {
           channel_.get(), {"/etcdserverpb.Maintenance/Snapshot", RpcMethod::SERVER_STREAMING},
           &context, Nothing()));
   return drain(context, *reader, sink);
+}
+
+Duration LocalEtcd::time_a_write() {
+  etcd::DeleteRangeRequest erasure;
+  erasure.set_key(keys::unused());
+  const Instant began = Clock::now();
+  return call<Nothing>("KV/DeleteRange", erasure, kLook).ok() ? Clock::now() - began : kLook;
+}
+
+Result<LocalEtcd::Syncs> LocalEtcd::syncs() {
+  httplib::Client client(folder_.socket(), 80);
+  client.set_address_family(AF_UNIX);
+  client.set_read_timeout(kLook);
+  const httplib::Result page = client.Get("/metrics", {{"Host", "etcd"}});
+  const auto figure = [&](const char* suffix) -> std::optional<double> {
+    const std::string name = fmt::format("\netcd_disk_wal_fsync_duration_seconds_{} ", suffix);
+    const size_t at = page ? page->body.find(name) : std::string::npos;
+    if (at == std::string::npos) return std::nullopt;
+    return std::strtod(&page->body[at + name.size()], nullptr);
+  };
+  const std::optional<double> count = figure("count");
+  const std::optional<double> seconds = figure("sum");
+  if (!count || !seconds) return error(Code::kUnavailable, "etcd gives no metrics");
+  return Syncs{static_cast<int64_t>(*count), from_seconds(*seconds)};
+}
+
+Result<LocalEtcd::Company> LocalEtcd::company() {
+  ASSIGN_OR_RETURN(const auto status, call<EtcdStatus>("Maintenance/Status", Nothing(), kLook));
+  ASSIGN_OR_RETURN(const auto list, call<EtcdSeats>("Cluster/MemberList", Nothing(), kLook));
+  Company company{.leads = status.leader() == status.header().member_id()};
+  for (const Seat& seat : list.seats()) {
+    if (seat.id() != status.header().member_id() && !seat.client_urls().empty())
+      company.others.push_back(seat);
+  }
+  return company;
+}
+
+Status LocalEtcd::move_lead_to(const Seat& seat) {
+  EtcdMoveLead request;
+  request.set_target(seat.id());
+  return call<Nothing>("Maintenance/MoveLeader", request, kElection).status();
 }
 
 Result<uint64_t> LocalEtcd::cluster_id() {

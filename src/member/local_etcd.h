@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -13,6 +14,9 @@
 #include "proto/member.pb.h"
 
 namespace caravan::member {
+
+// Fails unless the etcd in $PATH is of a version whose private files this program can read.
+Status check_etcd_version();
 
 // What a member asks of its own etcd, over the socket. Thread-safe.
 class LocalEtcd {
@@ -28,6 +32,20 @@ class LocalEtcd {
   Result<Place> place();
   Result<Hash> hash(const HashRequest& request);
   Status snapshot(const Sink& sink);
+
+  // For pace.h.
+  Duration time_a_write();  // That changes nothing. It gives up after a second.
+  struct Syncs {
+    int64_t count = 0;
+    Duration time{};
+  };
+  Result<Syncs> syncs();  // Of its log, since it started.
+  struct Company {
+    bool leads = false;
+    std::vector<Seat> others;  // Those that have an address.
+  };
+  Result<Company> company();
+  Status move_lead_to(const Seat& seat);
 
   Result<uint64_t> cluster_id();
   // These two are for a snapshot, which may be of a full etcd, or from before generations.

@@ -21,10 +21,11 @@
 #include "member/folder.h"
 #include "member/health.h"
 #include "member/notes.h"
+#include "member/pace.h"
 #include "member/peer_port.h"
 #include "member/service.h"
 #include "member/upkeep.h"
-#include "registry/store/etcd_socket.h"
+#include "registry/store/catalogue.h"
 #include "security/grpc_security.h"
 
 namespace caravan::member {
@@ -47,7 +48,8 @@ class Process {
         folder_(std::move(folder)),
         endings_(std::move(endings)),
         etcd_(folder_, EtcdSocket::administrators_token(key)),
-        store_(std::make_shared<EtcdSocket>(folder_.socket())),
+        socket_(std::make_shared<EtcdSocket>(folder_.socket())),
+        store_(std::make_shared<Catalogue>(socket_)),
         notes_(folder_.path(), *store_, options.security) {}
 
   // CANCELLED if it was asked to end.
@@ -75,7 +77,9 @@ class Process {
   const Fd endings_;
   std::optional<Child> child_;  // It outlives our connections, which would hold up its end.
   LocalEtcd etcd_;
-  const std::shared_ptr<EtcdSocket> store_;
+  PaceKeeper pace_keeper_{etcd_, options_.security};
+  const std::shared_ptr<EtcdSocket> socket_;
+  const std::shared_ptr<Catalogue> store_;
   Notes notes_;
   RegistryServer* server_ = nullptr;
   bool leads_ = false;  // No majority worked as its etcd started.
@@ -94,20 +98,24 @@ Status Process::run() {
       store_, options_.security,
       {.ready = [&] { return check_ready(); },
        .unlock_etcd =
-           [&](auto& vet) { return store_->unlock(folder_.run() / Folder::kKeyName, vet); },
+           [&](auto& vet) { return socket_->unlock(folder_.run() / Folder::kKeyName, vet); },
        .open = [&] { return open_registry(); },
        .note_host = [&](const std::string& host) { notes_.note_host(host); },
+       .is_slow = [&] { return !pace_keeper_.pace().fault().empty(); },
+       .store_for_call = [&] { return store_->for_one_call(); },
        .members = options_.peers.all().size(),
        .cluster_id = [&] { return cluster_id_.load(); }});
   server_ = &server;
-  server.add(make_service(server, etcd_, [&] { return describe(); }));
+  server.add(make_service(server, etcd_, pace_keeper_, [&] { return describe(); }));
   RETURN_IF_ERROR(server.listen(options_.listen));
   HttpServer http({});
   if (options_.http) {
     const auto metrics = [&](const std::string&) {
       View view = describe();
       if (view.state() == View::WORKING) view.set_awaited_hosts(count_awaited(*store_).value_or(0));
-      return HttpReply{metrics_of(view, server.calls()), Scrape::kContentType};
+      return HttpReply{metrics_of(view, {server.calls(), store_->reads_from_memory(),
+                                         socket_->transactions(), socket_->log_entries()}),
+                       Scrape::kContentType};
     };
     http.get("/metrics", metrics, HttpServer::Names::kAny);
     RETURN_IF_ERROR(http.start(*options_.http).status());
@@ -268,6 +276,13 @@ void Process::tend(Notifier& over) {
   while (!open()) {
     if (!over.wait(kStartPause)) return;
   }
+  // Upkeep may take minutes.
+  const std::jthread pacing = own_thread([&] {
+    for (Instant due; !options_.peers.others.empty() && over.wait(due - Clock::now());) {
+      due = Clock::now() + kUpkeepPause;
+      pace_keeper_.step();
+    }
+  });
   Upkeep upkeep(etcd_, options_.security, [&] { return describe(); });
   Status last;
   while (true) {
@@ -349,6 +364,7 @@ View Process::describe() {
   view.set_listed(options_.peers.all().size());
   view.set_disputed(agreement_ == Agreement::kDisputed);
   view.set_copied(folder_.has_copy());
+  view.set_unix_ms(unix_ms());
   {
     const MutexLock lock(mutex_);
     view.set_state(state_);
@@ -363,6 +379,10 @@ View Process::describe() {
   if (const Status asked = etcd_.describe(view); !asked.ok()) {
     view.set_state(View::NO_LEADER);
     view.set_detail("its etcd does not answer: " + message_of(asked));
+  }
+  if (const Pace pace = pace_keeper_.pace(); !pace.fault().empty()) {
+    view.set_slow(true);
+    view.set_detail(pace.fault());
   }
   return view;
 }
@@ -391,6 +411,7 @@ Status Process::pause(Duration time) const {
 
 Status run_member(const Options& options, const sigset_t& endings) {
   RETURN_IF_ERROR(check_certificate(options));
+  RETURN_IF_ERROR(check_etcd_version());
   allow_all_descriptors();
   Fd signals(::signalfd(-1, &endings, SFD_CLOEXEC));
   if (!signals) return os_error("cannot wait for signals");

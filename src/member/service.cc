@@ -16,14 +16,16 @@ using Role = Principal::Role;
 
 class Service final : public Member::Service {
  public:
-  Service(RegistryServer& server, LocalEtcd& etcd, std::function<View()> describe)
-      : server_(server), etcd_(etcd), describe_(std::move(describe)) {}
+  Service(RegistryServer& server, LocalEtcd& etcd, const PaceKeeper& keeper,
+          std::function<View()> describe)
+      : server_(server), etcd_(etcd), keeper_(keeper), describe_(std::move(describe)) {}
 
   grpc::Status Describe(Context*, const Nothing*, View* view) override {
     return serve({Role::kEtcd, Role::kOperator, Role::kViewer}, [&] {
       *view = describe_();
       const Caller caller = server_.admit_without_etcd().value_or(Caller());
-      if (view->state() != View::WORKING || (caller && caller->role == Role::kEtcd)) return ok();
+      if (view->state() != View::WORKING || view->slow() || (caller && caller->role == Role::kEtcd))
+        return ok();
       const Status admitted = server_.admit().status();
       if (admitted.ok()) view->set_awaited_hosts(count_awaited(*server_.store()).value_or(0));
       view->set_awaits_upgrade(absl::IsUnimplemented(admitted));
@@ -69,6 +71,13 @@ class Service final : public Member::Service {
     });
   }
 
+  grpc::Status GetPace(Context*, const Nothing*, Pace* pace) override {
+    return serve({Role::kEtcd}, [&] {
+      *pace = keeper_.pace();
+      return ok();
+    });
+  }
+
  private:
   // Damage since the last comparison would otherwise outlast the member that has it.
   Status check_data() {
@@ -91,14 +100,16 @@ class Service final : public Member::Service {
 
   RegistryServer& server_;
   LocalEtcd& etcd_;
+  const PaceKeeper& keeper_;
   const std::function<View()> describe_;
 };
 
 }  // namespace
 
 std::unique_ptr<grpc::Service> make_service(RegistryServer& server, LocalEtcd& etcd,
+                                            const PaceKeeper& keeper,
                                             std::function<View()> describe) {
-  return std::make_unique<Service>(server, etcd, std::move(describe));
+  return std::make_unique<Service>(server, etcd, keeper, std::move(describe));
 }
 
 }  // namespace caravan::member

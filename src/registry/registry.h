@@ -45,8 +45,8 @@ class Registry {
                     const std::string& keeper = "");
   Status sign_off(const Incarnation& self);
   Status publish_roster(const Incarnation& self, records::Roster roster);
-  // By host, for those whose present agent has published one.
-  Result<std::map<std::string, records::Roster>> rosters();
+  // By host, for those of them whose present agent has published one.
+  Result<std::map<std::string, records::Roster>> rosters(const std::set<std::string>& hosts);
   Result<HostEntry> host(const std::string& name);
   Result<std::vector<HostEntry>> hosts();
   Result<bool> is_alive(const std::string& host);  // Never stale.

@@ -29,14 +29,22 @@ void grpc_socket_mutator_init(grpc_socket_mutator*, const grpc_socket_mutator_vt
 namespace caravan {
 namespace {
 
+std::vector<Endpoint> look_up(const HostPort& peer, int family) {
+  const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(peer.host.c_str(), nullptr, &hints, &found) != 0) return {};
+  const absl::Cleanup free_found = [found] { ::freeaddrinfo(found); };
+  std::vector<Endpoint> all;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next)
+    all.push_back(Endpoint::of(*each->ai_addr).with_port(peer.port));
+  return all;
+}
+
 // gRPC does not say which of a name's addresses a socket is for. So the first of the own address's
 // family decides, and a socket that is bound fails at once for one of the other family.
 Endpoint address_like(Endpoint own, const std::string& name) {
-  const addrinfo hints{.ai_family = own.is_ipv6() ? AF_INET6 : AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (::getaddrinfo(name.c_str(), nullptr, &hints, &found) != 0) return {};
-  const absl::Cleanup free_found = [found] { ::freeaddrinfo(found); };
-  return Endpoint::of(*found->ai_addr);
+  const std::vector<Endpoint> all = look_up({name}, own.is_ipv6() ? AF_INET6 : AF_INET);
+  return all.empty() ? Endpoint() : all.front();
 }
 
 // gRPC owns it.
@@ -82,6 +90,15 @@ std::shared_ptr<grpc::Channel> channel_to(
   const Result<Endpoint> ip = Endpoint::parse_ip(peer.host);
   const char* const scheme = !ip.ok() ? "dns:///" : ip->is_ipv6() ? "ipv6:" : "ipv4:";
   return grpc::CreateCustomChannel(scheme + peer.to_string(), credentials, arguments);
+}
+
+std::vector<Endpoint> addresses_of(const HostPort& peer) {
+  if (const Result<Endpoint> ip = Endpoint::parse_ip(peer.host); ip.ok())
+    return {ip->with_port(peer.port)};
+  const auto promised = std::make_shared<std::promise<std::vector<Endpoint>>>();
+  std::future<std::vector<Endpoint>> all = promised->get_future();
+  start_thread([promised, peer] { promised->set_value(look_up(peer, AF_UNSPEC)); });
+  return all.wait_for(200ms) == std::future_status::ready ? all.get() : std::vector<Endpoint>();
 }
 
 }  // namespace caravan

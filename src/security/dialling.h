@@ -15,4 +15,7 @@ std::shared_ptr<grpc::Channel> channel_to(
     const HostPort& peer, const std::shared_ptr<grpc::ChannelCredentials>& credentials,
     grpc::ChannelArguments arguments);
 
+// Empty if DNS does not give them at once.
+std::vector<Endpoint> addresses_of(const HostPort& peer);
+
 }  // namespace caravan

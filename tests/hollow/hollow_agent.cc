@@ -111,7 +111,12 @@ Instant Agent::beat() {
 void Agent::serve(const Fd& api_listener, const Fd& data_listener,
                   const HostRegistry::Channel& channel) {
   constexpr Duration kLinger = 3s;
-  EventLog events(host_.registry, host_.name());
+  // `catch_up` has swept the events, and a real agent does so only once an hour.
+  HostRegistry for_events(host_.name(), [&](const calls::Request& request) {
+    return request.has_expire_events() ? calls::Answer() : channel(request);
+  });
+  for_events.membership().take_over(host_.registry.membership().memo(), {});
+  EventLog events(for_events, host_.name());
   NoticeReader notices(options_, events);
   Uptime uptime(options_);
   // A MemoFile must last as long as its registry, so it gets one of its own.

@@ -1,6 +1,7 @@
 #include "sim/etcd.h"
 
 #include <optional>
+#include "registry/calls/ranks.h"
 
 #include "base/check.h"
 #include "base/ids.h"
@@ -161,6 +162,11 @@ HostRegistry::Channel Etcd::connect_host(const std::string& host) {
       return request.has_sync() ? members_.hear(host, request, afresh) : afresh("");
     });
     if (!answer.ok()) return answer;
+    if (request.has_sync() && trouble(host).busy > 0) {
+      answer->Clear();
+      answer->set_code(static_cast<int>(Code::kUnavailable));
+      answer->set_error(kBusy);
+    }
     if (answer->has_synced()) on_synced(answer->synced());
     if (answer->overtaken()) chronicle_.reach("a call was overtaken");
     const auto code = static_cast<Code>(answer->code());

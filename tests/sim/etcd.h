@@ -23,6 +23,7 @@ class Etcd {
     int timeouts =
         0;  // Some calls get no answer. They may be applied anyway: late, twice or in part.
     int stale_reads = 0;
+    int busy = 0;  // Heartbeats count, and get no answer but that.
   };
 
   struct Caller {

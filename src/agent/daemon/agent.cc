@@ -35,6 +35,7 @@
 #include "hypervisor/qemu/kind.h"
 #include "hypervisor/simulated/backend.h"
 #include "registry/calls/hosts_service.h"
+#include "registry/calls/ranks.h"
 #include "registry/store/backoff.h"
 
 namespace caravan {
@@ -425,7 +426,9 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
     *request.mutable_figures() = describe_host(host, templates);
     request.mutable_figures()->clear_labels();  // They are in its record.
   }});
-  loop.add({.ended = [&](const Status& status) { ports.state().note_registry(status.ok()); }});
+  loop.add({.ended = [&](const Status& status) {
+    ports.state().note_registry(status.ok() || is_busy(status));
+  }});
   loop.add({.hear = [&, losses = uint64_t{0}](const auto&, const auto&) mutable {
     const uint64_t now = host.registry.membership().losses();
     if (std::exchange(losses, now) == now) return;

@@ -1,5 +1,7 @@
 #include "agent/host/sync_loop.h"
 
+#include "registry/calls/ranks.h"
+
 namespace caravan {
 
 Status SyncLoop::sync() {
@@ -12,7 +14,8 @@ Status SyncLoop::sync() {
   Result<calls::Synced> answer = host_.registry.sync(request);
   if (answer.ok() && answer->has_notices()) notices_ = answer->notices();
   if (answer.ok()) *answer->mutable_notices() = notices_;
-  host_.note_registry(answer.ok());
+  // A busy member has counted the heartbeat, and still takes commits.
+  host_.note_registry(answer.ok() || is_busy(answer.status()));
   for (const Part& part : parts_) {
     if (part.hear && answer.ok()) part.hear(request, *answer);
     if (part.ended) part.ended(answer.status());

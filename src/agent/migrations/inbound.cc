@@ -79,8 +79,14 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
     // A source that is answered dials no more, and there will soon be more to tell it.
     if (!dead && ending->unsettled) return link->close();
   }
-  Destination::Ticket ticket =
-      ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket();
+  // An election outlasts the time for which a source bears silence, so the source must dial again.
+  constexpr uint32_t kLastTry = 3;
+  const bool is_last_try =
+      hello.attempt() >= kLastTry || hello.resume_within_ms() * 1ms <= kSilenceLimit;
+  std::optional<Destination::Ticket> fetched =
+      ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket(is_last_try);
+  if (!fetched) return hang_up(*link);
+  Destination::Ticket& ticket = *fetched;
   ticket.source_incarnation = hello.source_incarnation();
   // Only a migration that the registry has is worth waiting for.
   if (record_)
@@ -128,7 +134,16 @@ void Inbound::recover(std::set<std::string> open) {
   conclude(fmt::format("the agent on {} restarted", host_.name()), std::move(open));
 }
 
-Destination::Ticket Inbound::fetch_ticket() {
+void Inbound::hang_up(Carrier& link) {
+  MutexLock lock(mutex_);
+  attempt_.reset();
+  const std::shared_ptr<Carrier> next = std::exchange(next_link_, nullptr);
+  lock.unlock();
+  link.close();
+  if (next) next->close();
+}
+
+std::optional<Destination::Ticket> Inbound::fetch_ticket(bool refuse) {
   Destination::Ticket ticket{id_, source_, host_.name()};
   // A refusal must reach the source before it takes this host's silence for a broken link.
   const Instant deadline = host_.lock.now() + kSilenceLimit - 1s;
@@ -139,8 +154,13 @@ Destination::Ticket Inbound::fetch_ticket() {
   const Status late =
       error(Code::kUnavailable, "host {} cannot reach etcd; check the network between them",
             host_.name());
-  ticket.refusal = message_of(checking.result(deadline - host_.lock.now()).value_or(late));
+  const Status open = checking.result(deadline - host_.lock.now()).value_or(late);
   const Result<MigrationEntry> entry = reading.result(deadline - host_.lock.now()).value_or(late);
+  if (!refuse && (absl::IsUnavailable(open) || absl::IsUnavailable(entry.status()))) {
+    host_.platform.sleep(std::max(deadline - host_.lock.now(), Duration::zero()));
+    return std::nullopt;
+  }
+  ticket.refusal = message_of(open);
   if (entry.status().code() == Code::kUnavailable) ticket.refusal = message_of(entry.status());
   if (entry.ok() && entry->outcome) {
     ticket.refusal = fmt::format(

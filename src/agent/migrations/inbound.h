@@ -52,7 +52,9 @@ class Inbound {
   std::vector<wire::Excerpts> last_replies() const;
 
  private:
-  Destination::Ticket fetch_ticket();
+  // If the registry does not answer, this gives nothing, unless it is to `refuse` for that.
+  std::optional<Destination::Ticket> fetch_ticket(bool refuse);
+  void hang_up(Carrier& link);
   std::optional<protocol::Guests> fetch_dead(const wire::Hello& hello);
   void finish();
   // Settles whatever etcd still has open, in case the source is gone, and closes the records. They

@@ -371,11 +371,11 @@ std::optional<Inbound::Ending> Migrations::ending_of(const wire::Hello& hello) c
         status.state() == api::Migration::ABORTED && !status.reason().empty())
       return {{status.reason()}};
   }
-  if (hello.first_link()) return std::nullopt;
   const MutexLock lock(mutex_);
   const bool unsettled = std::ranges::any_of(inbound_, [&](const auto& each) {
     return each->id() == hello.migration() && each->recovering();
   });
+  if (hello.first_link() && !unsettled) return std::nullopt;
   return {{fmt::format("{} has given the migration up, or its agent has restarted", host_.name()),
            std::nullopt, unsettled}};
 }

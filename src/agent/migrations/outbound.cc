@@ -109,7 +109,13 @@ Status Outbound::open(const HostEntry& destination, const Provisos& provisos) {
   const std::string& name = destination.record.name();
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
-  return options_.dry_run() ? ok() : host_.registry.open_migration(record_, provisos);
+  if (options_.dry_run()) return ok();
+  constexpr Duration kLongestElection = 6s;
+  const Instant deadline = host_.lock.now() + std::min(kLongestElection, resume_within(options_));
+  for (;; host_.platform.sleep(kPollInterval)) {
+    Status opened = host_.registry.open_migration(record_, provisos);
+    if (!absl::IsUnavailable(opened) || host_.lock.now() >= deadline || cancelled_) return opened;
+  }
 }
 
 // A link that is cut off is kept until there is a new one.
@@ -126,7 +132,6 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   const std::string& name = destination.record.name();
   ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(destination.record.data_address()));
   wire::Hello hello;
-  hello.set_first_link(attempts_ > 0 && !had_link_);
   hello.set_attempt(attempts_++);
   hello.set_resume_within_ms(resume_within(options_) / 1ms);
   hello.set_source_incarnation(host_.self.number);
@@ -136,6 +141,7 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   {
     const Locked locked(host_.lock);
     hello.set_bandwidth_bits_per_s(source_->bandwidth_bits_per_s());
+    hello.set_first_link(hello.attempt() > 0 && source_->bytes_received() == 0);
   }
   // A dial takes as long as the path needs, and the migration's end does not wait for it.
   const BackgroundCall<Result<std::shared_ptr<Carrier>>> dialling(
@@ -148,7 +154,6 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
     if (at_end(source_->rules().state().commit) && !source_->seeks_last_replies())
       return error(Code::kCancelled, "the migration has ended");
   }
-  had_link_ |= link->ok();
   if (link->ok()) return *link;
   const Locked locked(host_.lock);
   if (connected_in_vain(link->status()) && source_->rules().suspended()) {

@@ -90,8 +90,7 @@ class Outbound {
   std::optional<api::Migration::State> refusal_ GUARDED_BY(host_lock);
   bool skipped_ GUARDED_BY(host_lock) = false;  // A silent destination was not waited for.
   bool owes_word_ GUARDED_BY(host_lock) = false;
-  uint32_t attempts_ = 0;  // Only one thread dials at a time.
-  bool had_link_ = false;
+  uint32_t attempts_ = 0;          // Only one thread dials at a time.
   uint32_t rounds_closed_ = 0;     // Only the running thread uses it.
   int quarantined_on_record_ = 0;  // Likewise.
   std::atomic<bool> cancelled_ = false;

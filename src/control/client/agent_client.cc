@@ -5,6 +5,8 @@
 
 #include "base/ids.h"
 #include "base/release.h"
+#include "base/socket.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "control/client/unsettled.h"
 #include "plan/drain_plan.h"
@@ -13,6 +15,7 @@
 #include "registry/records/validation.h"
 #include "registry/store/doubt.h"
 #include "security/grpc_security.h"
+#include "security/handshake.h"
 #include "security/order_numbers.h"
 #include "security/signs.h"
 
@@ -136,6 +139,12 @@ Status AgentClient::explain(const grpc::Status& status) const {
   if (!is_silence(status))
     return from_grpc({status.error_code(), printable(status.error_message())});
   const bool late = status.error_code() == grpc::DEADLINE_EXCEEDED;
+  const std::string fault = handshake_fault(
+      status.error_message(), HostPort::parse(address_).value_or(HostPort()), security_);
+  if (!fault.empty()) {
+    return error(Code::kUnavailable, "no connection can be made to host {} at {}: {}", host_,
+                 address_, fault);
+  }
   return error(Code::kUnavailable, "host {} does not answer at {} ({}): check that its agent runs",
                host_, address_, late ? "timed out" : printable(status.error_message()));
 }
@@ -150,8 +159,34 @@ grpc::Status AgentClient::send(const Call& call, Duration limit) const {
   });
 }
 
+// A host's kernel answers TCP even while its agent is frozen, so this tells distance from silence.
+Duration AgentClient::time_for_an_answer() const {
+  constexpr Duration kNear = 200ms;
+  constexpr int kRoundTrips = 5;  // For TCP, TLS and HTTP/2, and for an answer of some size.
+  const Instant began = Clock::now();
+  const auto near_by = std::chrono::system_clock::now() + kNear;
+  auto state = channel_->GetState(true);
+  const auto is_connecting = [&] {
+    return state == GRPC_CHANNEL_IDLE || state == GRPC_CHANNEL_CONNECTING;
+  };
+  while (is_connecting() && channel_->WaitForStateChange(state, near_by))
+    state = channel_->GetState(true);
+  if (const Result<Endpoint> address = Endpoint::parse(address_); address.ok() && is_connecting()) {
+    // The channel's own connection gets on only while somebody waits for it.
+    std::atomic<bool> timed = false;
+    const Task timing([&, dialled = Clock::now()] {
+      if (connect_to(*address, kAnswerTimeout - kNear).ok()) *round_trip_ = Clock::now() - dialled;
+      timed = true;
+    });
+    while (!timed && Clock::now() < began + kAnswerTimeout)
+      channel_->WaitForStateChange(channel_->GetState(true),
+                                   std::chrono::system_clock::now() + 10ms);
+  }
+  return kAnswerTimeout + kRoundTrips * round_trip_->load() - (Clock::now() - began);
+}
+
 Status AgentClient::ask(const Call& call) const {
-  return explain(send(call, direct_ ? 3 * kAnswerTimeout : kAnswerTimeout));
+  return explain(send(call, direct_ ? 3 * kAnswerTimeout : time_for_an_answer()));
 }
 
 AgentClient AgentClient::within(Duration limit) const {

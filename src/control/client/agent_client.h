@@ -24,9 +24,9 @@ class Drain;
 class DrainOrder;
 }  // namespace api
 
-// One host's API (proto/agent.proto), with no way to hang. A question gets kAnswerTimeout. Work
-// gets what deadline.h allows, provided that the agent answers the channel's pings meanwhile. An
-// agent that is dead, frozen, cut off or too slow gives UNAVAILABLE.
+// One host's API (proto/agent.proto), with no way to hang. A question gets kAnswerTimeout, and the
+// time for its round trips. Work gets what deadline.h allows, provided that the agent answers the
+// channel's pings meanwhile. An agent that is dead, frozen, cut off or too slow gives UNAVAILABLE.
 //
 // Thread-safe, and cheap to copy.
 class AgentClient {
@@ -128,6 +128,7 @@ class AgentClient {
   enum class Effect { kNone, kChange };  // If a change is lost on the way, the error says so.
 
   grpc::Status send(const Call& call, Duration limit) const;
+  Duration time_for_an_answer() const;
   Status ask(const Call& call) const;
   Status start(const Call& call, const std::string& id, bool dry_run, Duration limit) const;
   Status work(const Call& call, Duration limit, Effect effect = Effect::kNone) const;
@@ -159,6 +160,8 @@ class AgentClient {
   std::string version_;  // As it has recorded that. See release.h.
   std::shared_ptr<grpc::Channel> channel_;
   std::shared_ptr<Stub> stub_;
+  // It is measured only if a connection is slow to come up.
+  std::shared_ptr<std::atomic<Duration>> round_trip_ = std::make_shared<std::atomic<Duration>>();
   OrdersSent sent_;
   Security security_;
   std::stop_token stop_;

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "control/client/parallel.h"
+#include "registry/records/listing.h"
 
 namespace caravan {
 namespace {
@@ -52,8 +53,8 @@ bool matches(const api::Host& host, const Selector& selector) {
   return has_labels({host.labels().begin(), host.labels().end()}, selector);
 }
 
-Result<std::vector<api::Host>> published_hosts(const Client& client) {
-  ASSIGN_OR_RETURN(const std::vector<HostEntry> entries, client.registry().hosts());
+Result<std::vector<api::Host>> published_hosts(const Client& client, const HostPick& pick) {
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> entries, find_hosts(client.store(), pick));
   std::vector<api::Host> hosts(entries.size());
   std::ranges::transform(entries, hosts.begin(), as_published);
   return hosts;
@@ -69,9 +70,8 @@ api::Host ask_agent(const Client& client, const api::Host& host) {
 }
 
 Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter& filter) {
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
-  std::erase_if(hosts, [&](const api::Host& host) { return !matches(host, filter.selector); });
-  if (filter.limit > 0 && hosts.size() > filter.limit) hosts.resize(filter.limit);
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts,
+                   published_hosts(client, {.labels = filter.selector, .limit = filter.limit}));
   if (hosts.size() > kMostHostsAsked && !filter.live) return hosts;
   // A host that is known to be down must not slow every listing by a timeout.
   return map_in_parallel(hosts, [&](const api::Host& host) {

@@ -27,8 +27,8 @@ Result<api::Host> show_host(const Client& client, const std::string& name);
 
 // A host as it last published itself.
 api::Host as_published(const HostEntry& entry);
-// The same for every host. This asks no agent.
-Result<std::vector<api::Host>> published_hosts(const Client& client);
+// The same for every host that is picked. This asks no agent.
+Result<std::vector<api::Host>> published_hosts(const Client& client, const HostPick& pick = {});
 // The same host with its agent's figures of this moment, or UNREACHABLE.
 api::Host ask_agent(const Client& client, const api::Host& host);
 

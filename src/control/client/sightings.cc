@@ -258,7 +258,9 @@ Result<std::vector<Sighting>> look(const Client& client, const std::vector<recor
 // The VMs that are in no roster are those that are moving, new or lost.
 Result<std::vector<Sighting>> look_in_rosters(const Client& client,
                                               const std::vector<records::Vm>& records) {
-  ASSIGN_OR_RETURN(auto rosters, client.registry().rosters());
+  std::set<std::string> owners;
+  for (const records::Vm& record : records) owners.insert(record.host());
+  ASSIGN_OR_RETURN(auto rosters, client.registry().rosters(owners));
   std::vector<Sighting> sightings;
   sightings.reserve(records.size());
   std::vector<records::Vm> unlisted;

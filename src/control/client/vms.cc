@@ -12,6 +12,7 @@
 #include "registry/records/access.h"
 #include "registry/records/deletion.h"
 #include "registry/records/keys.h"
+#include "registry/records/listing.h"
 #include "registry/records/marks.h"
 #include "registry/recovery/generation.h"
 
@@ -302,21 +303,26 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
   return true;
 }
 
+// Those of the filter's hosts. The limit counts already if nothing else narrows them.
+Result<std::vector<records::Vm>> records_to_filter(Store& store, const VmFilter& filter) {
+  if (filter.selector.empty()) {
+    return filter.host.empty() ? first_vms(store, filter.labels.empty() ? filter.limit : 0)
+                               : vms_on(store, {filter.host});
+  }
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, find_hosts(store, {filter.selector}));
+  std::set<std::string> owners;
+  for (const HostEntry& host : hosts) {
+    if (filter.host.empty() || filter.host == host.record.name()) owners.insert(host.record.name());
+  }
+  return vms_on(store, owners);
+}
+
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
-  Registry& registry = client.registry();
   const std::string& host = filter.host;
   if (!host.empty()) RETURN_IF_ERROR(client.host(host).status());
-  ASSIGN_OR_RETURN(auto records, host.empty() ? registry.vms() : registry.vms_on(host));
-  if (!filter.selector.empty()) {
-    ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
-    std::set<std::string> owners;
-    for (const api::Host& each : hosts) {
-      if (matches(each, filter.selector)) owners.insert(each.name());
-    }
-    std::erase_if(records, [&](const records::Vm& vm) { return !owners.contains(vm.host()); });
-  }
+  ASSIGN_OR_RETURN(auto records, records_to_filter(client.store(), filter));
   if (!filter.labels.empty()) {
     ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), records));
     std::erase_if(records, [&](const records::Vm& vm) {

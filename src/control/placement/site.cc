@@ -4,18 +4,23 @@
 #include "plan/placement.h"
 
 namespace caravan {
+namespace {
 
-Result<Fleet> read_fleet(const Client& client) {
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
+Result<Fleet> read_picked(const Client& client, const HostPick& pick) {
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client, pick));
   Fleet fleet;
   for (api::Host& host : hosts) fleet[host.name()].Swap(&host);
   return fleet;
 }
 
+}  // namespace
+
+Result<Fleet> read_fleet(const Client& client) { return read_picked(client, {}); }
+
 Result<Fleet> read_neighbourhood(const Client& client, const std::string& host) {
   ASSIGN_OR_RETURN(const HostEntry entry, client.host(host));
   const api::Host self = as_published(entry);
-  ASSIGN_OR_RETURN(Fleet fleet, read_fleet(client));
+  ASSIGN_OR_RETURN(Fleet fleet, read_picked(client, {.neighbours_of = host}));
   const Neighbourhoods sites(fleet | std::views::values);
   std::erase_if(fleet, [&](const auto& other) { return sites.of(other.second) != sites.of(self); });
   return fleet;

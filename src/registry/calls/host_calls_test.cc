@@ -103,7 +103,7 @@ TEST_F(Calls, ALateRosterDoesNotReplaceTheNext) {
   roster.mutable_vms(0)->set_state(api::Vm::RUNNING);
   must(a_.publish_roster(roster));
   must(deliver(late));
-  EXPECT_EQ(must(registry_.rosters()).at("a").vms(0).state(), api::Vm::RUNNING);
+  EXPECT_EQ(must(registry_.rosters({"a", "b", "c"})).at("a").vms(0).state(), api::Vm::RUNNING);
 }
 
 TEST_F(Calls, ALateEndingDoesNotReplaceTheNext) {

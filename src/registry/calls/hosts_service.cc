@@ -14,6 +14,11 @@
 namespace caravan {
 namespace {
 
+// A host must rejoin, after any member's start, before its next step is taken.
+bool is_of_a_commit(const calls::Request& request) {
+  return request.has_rejoin() || (step_in(request) != nullptr && !request.has_probe());
+}
+
 class HostsService final : public calls::Hosts::Service {
  public:
   explicit HostsService(RegistryServer& server) : server_(server) {}
@@ -26,6 +31,10 @@ class HostsService final : public calls::Hosts::Service {
       if (caller && caller->role != Principal::Role::kHost)
         return error(Code::kPermissionDenied, "{} is not a host", describe(*caller));
       RETURN_IF_ERROR(server_.check_meant(*context));
+      const bool ranks_higher = request->has_sync() || is_of_a_commit(*request);
+      ASSIGN_OR_RETURN(const LowestRank::Place place,
+                       ranks_higher ? LowestRank::Place() : server_.lowest_rank().enter());
+      std::shared_ptr<Store> store;
       const std::string& host = caller ? caller->name : request->host();
       const auto afresh = [&](const std::string& keeper) -> Result<calls::Answer> {
         RETURN_IF_ERROR(server_.admit().status());
@@ -33,18 +42,18 @@ class HostsService final : public calls::Hosts::Service {
         if (caller && server_.security()->offer_revocations(request->rejoin().revocations()))
           RETURN_IF_ERROR(server_.admit().status());
         RETURN_IF_ERROR(server_.roll_call().hear(host, *request));
+        store = server_.store_for_call();
         if (request->has_register_host() && request->register_host().name() == host)
-          RETURN_IF_ERROR(
-              check_not_a_clone(*server_.store(), request->register_host(), context->peer()));
+          RETURN_IF_ERROR(check_not_a_clone(*store, request->register_host(), context->peer()));
         if (ApiServer::is_abandoned()) return absl::CancelledError();
-        return HostCalls(server_.store(), keeper).answer(host, *request);
+        return HostCalls(store, keeper).answer(host, *request);
       };
       // A revocation ends every answer from memory, so those need no look for one.
       ASSIGN_OR_RETURN(*answer,
                        request->has_sync() ? presence_.hear(host, *request, afresh) : afresh(""));
       if (request->has_register_host() && answer->number() != 0) {
         server_.hooks().note_host(host);
-        note_origin(*server_.store(), request->register_host(), context->peer()).IgnoreError();
+        note_origin(*store, request->register_host(), context->peer()).IgnoreError();
       }
       return ok();
     }());

@@ -4,6 +4,7 @@
 
 #include "base/batches.h"
 #include "base/random.h"
+#include "registry/calls/ranks.h"
 #include "registry/calls/sync.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
@@ -14,6 +15,7 @@ namespace {
 
 // After a longer gap between ticks the member has stood still, or has been without etcd.
 constexpr Duration kLongestGap = 2s;
+constexpr Duration kMissed = 2 * kAliveInterval;
 static_assert(kLongestGap + kAliveInterval < kLongestSilence);
 
 // All that the answer depends on, beside what is in etcd.
@@ -63,7 +65,7 @@ Result<calls::Answer> Presence::hear(const std::string& name, const calls::Reque
       return later("a later heartbeat has overtaken this one");
     host.latest = {request.incarnation(), sync.sequence()};
   }
-  host.heard_at = now;
+  if (now - std::exchange(host.heard_at, now) > kMissed) doubted_at_ = now;
 
   if (request.has_neighbours() && request.neighbours().roster() == roster_) host.roster = roster_;
   host.drifted.reset();
@@ -79,8 +81,9 @@ Result<calls::Answer> Presence::hear(const std::string& name, const calls::Reque
     return same;
   }
   if (asking_ >= kMostAtOnce) {
+    doubted_at_ = now;
     // An answer keeps the host from trying the other members, which are as busy.
-    if (is_current(now)) return later("the registry is busy");
+    if (is_current(now)) return later(kBusy);
     return error(Code::kUnavailable, "a member's etcd gave no reply");
   }
 
@@ -194,7 +197,10 @@ void Presence::note(const Write& change) {
     const auto named = hosts_.find(name);
     if (named == hosts_.end()) continue;
     Host& host = named->second;
-    if (key == keys::incarnation(name)) host.latest = {};
+    if (key == keys::incarnation(name)) {
+      host.latest = {};
+      doubted_at_ = now_();
+    }
     if (key != keys::figures(name) || change.value != host.figures.SerializeAsString())
       host.forget_answer();
   }
@@ -224,7 +230,7 @@ void Presence::note_roster(const std::string& edition) {
 
 std::vector<Transaction> Presence::give_up_silent() {
   const Instant now = now_();
-  if (!is_current(now)) listening_since_ = now;
+  if (!is_current(now)) doubted_at_ = listening_since_ = now;
   ticked_at_ = now;
 
   size_t minded = 0;
@@ -236,9 +242,13 @@ std::vector<Transaction> Presence::give_up_silent() {
       continue;
     }
     ++minded;
-    if (now - host.heard_at > 2 * kAliveInterval) missed.push_back(name);
+    if (now - host.heard_at <= kMissed) continue;
+    missed.push_back(name);
+    if (host.keeper != id_) doubted_at_ = now;
   }
-  if (missed.size() > std::max<size_t>(16, minded / 10)) crowd_missed_at_ = now;
+  // A member that goes on hearing most of its hosts in time is not why the rest are silent.
+  const bool doubts = 2 * missed.size() > minded || now - doubted_at_ < kLongestSilence;
+  if (doubts && missed.size() > std::max<size_t>(16, minded / 10)) crowd_missed_at_ = now;
 
   // The last of a crowd come back long after the rest.
   const Duration limit = now - crowd_missed_at_ < kCrowdsSilence && crowd_missed_at_ != Instant()
@@ -257,19 +267,14 @@ std::vector<Transaction> Presence::give_up_silent() {
   return erasures;
 }
 
-// Guests split pages all the time. However large the fleet, a tick stores only the few figures that
-// have waited longest. Readers check them, as they do any record.
+// Guests split pages all the time, so a tick stores all figures that are due in one write. Readers
+// check them, as they do any record.
 void Presence::add_drift(std::vector<Transaction>& writes) {
-  constexpr size_t kMostAtOneTick = 10;
+  // Figures are up to a heartbeat old when they are stored, and then wait for a tick.
+  constexpr Duration kDue = kOldestFigures - kAliveInterval - 2 * kTickInterval;
   const Instant now = now_();
-  std::set<std::pair<Instant, std::string>> oldest;
-  for (const auto& [name, host] : hosts_) {
-    if (host.drifted && host.answer && now - host.stored_at >= 9s)
-      oldest.emplace(host.stored_at, name);
-    if (oldest.size() > kMostAtOneTick) oldest.erase(std::prev(oldest.end()));
-  }
-  for (const auto& [since, name] : oldest) {
-    Host& host = hosts_[name];
+  for (auto& [name, host] : hosts_) {
+    if (!host.drifted || !host.answer || now - host.stored_at < kDue) continue;
     host.figures = std::exchange(host.drifted, std::nullopt).value_or(host.figures);
     host.stored_at = now;
     const std::string key = keys::figures(name);

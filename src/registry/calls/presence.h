@@ -23,9 +23,10 @@ namespace caravan {
 class Presence {
  public:
   static constexpr Duration kTickInterval = 500ms;
-  // When many hosts fall silent together, the fault may well be the member's. They get so long.
+  // Many hosts that fall silent together get so long, if the member has cause to doubt its hearing.
   static constexpr Duration kCrowdsSilence = 30s;
-  static constexpr int kMostAtOnce = 32;  // Of the heartbeats that wait for etcd.
+  static constexpr Duration kOldestFigures = 10s;  // That etcd has of a host that is heard.
+  static constexpr int kMostAtOnce = 192;          // Of the heartbeats that wait for etcd.
 
   // Answers from etcd, and makes `keeper` the value of the host's key.
   using Answerer = std::function<Result<calls::Answer>(const std::string& keeper)>;
@@ -90,6 +91,8 @@ class Presence {
   int asking_ GUARDED_BY(mutex_) = 0;
   std::optional<Instant> ticked_at_ GUARDED_BY(mutex_);
   Instant listening_since_ GUARDED_BY(mutex_){};
+  // When it last stood still, was busy, took on another's hosts, or saw a host start or return.
+  Instant doubted_at_ GUARDED_BY(mutex_){};
   Instant crowd_missed_at_ GUARDED_BY(mutex_){};
 
   // These belong to the thread that ticks.

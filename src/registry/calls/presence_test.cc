@@ -239,6 +239,24 @@ TEST_F(PresenceTest, ACrowdThatFallsSilentGetsHalfAMinute) {
   EXPECT_FALSE(alive("h0"));
 }
 
+TEST_F(PresenceTest, AMemberThatHearsTheRestWellGivesACrowdFiveSeconds) {
+  for (int i = 0; i < 100; ++i) start(fmt::format("h{}", i));
+  pass(9s);
+  for (int i = 0; i < 30; ++i) member_of_.erase(fmt::format("h{}", i));
+  pass(kLongestSilence);
+  EXPECT_FALSE(alive("h0"));
+}
+
+TEST_F(PresenceTest, ACrowdOfWhichSomeComeBackGetsMore) {
+  for (int i = 0; i < 100; ++i) start(fmt::format("h{}", i));
+  pass(9s);
+  for (int i = 0; i < 30; ++i) member_of_.erase(fmt::format("h{}", i));
+  pass(2s);
+  start("h1");
+  pass(20s);
+  EXPECT_TRUE(alive("h0"));
+}
+
 TEST_F(PresenceTest, SoDoesTheLastOfACrowdThatReturns) {
   for (int i = 0; i < 100; ++i) start(fmt::format("h{}", i));
   pass(6s);
@@ -262,20 +280,16 @@ TEST_F(PresenceTest, DriftingFiguresOfALargeFleetCostFewWrites) {
   for (const HostEntry& host : must(registry_.hosts())) ASSERT_GT(host.figures.frames_used(), 0);
 }
 
-TEST(ChangesInEtcd, AreThoseBetweenTwoRevisions) {
-  const TestEtcd etcd;
-  const auto store = etcd.socket(0);
-  const auto write = [&](const Write& one) {
-    return must(store->transact({.writes = {one}})).revision;
-  };
-  const Revision after = write({"/a", "1"});
-  write({"/b", "2"});
-  const Revision until = write(Write::erase("/a"));
-  write({"/c", "3"});
-  std::string seen;
-  for (const Write& change : must(store->changes(after, until)))
-    seen += change.key + "=" + change.value.value_or("none");
-  EXPECT_EQ(seen, "/b=2/a=none");
+TEST_F(PresenceTest, NoHostOfALargeFleetHasFiguresOlderThanTenSeconds) {
+  for (int i = 0; i < 600; ++i) start(fmt::format("h{}", i));
+  pass(9s);
+  const int allowed = Presence::kOldestFigures / Presence::kTickInterval;
+  for (int tick = 1; tick <= 3 * allowed; ++tick) {
+    for (const auto& [host, member] : member_of_) figures(host).set_frames_used(tick);
+    pass(Presence::kTickInterval);
+    for (const HostEntry& host : must(registry_.hosts()))
+      ASSERT_LT(tick - static_cast<int>(host.figures.frames_used()), allowed);
+  }
 }
 
 TEST_F(PresenceTest, AnIdleHostHearsHowFarTheRegistryHasCome) {

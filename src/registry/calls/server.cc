@@ -8,6 +8,7 @@
 #include "registry/records/keys.h"
 #include "registry/recovery/strays.h"
 #include "registry/store/keys_service.h"
+#include "registry/store/shunning.h"
 
 namespace caravan {
 namespace {
@@ -64,6 +65,8 @@ Status RegistryServer::open() {
 }
 
 Status RegistryServer::check_meant(grpc::ServerContext& call) {
+  if (hooks_.is_slow() && shunning::send_elsewhere(call))
+    return error(Code::kUnavailable, "a member is slow; see `caravan etcd status`");
   const Expectation expected = Expectation::of(call);
   if (expected.urls == 0 || hooks_.members == 0) return ok();
   if (expected.is_met_by(hooks_.members)) {

@@ -14,6 +14,7 @@
 #include "base/socket.h"
 #include "base/status.h"
 #include "registry/calls/lookout.h"
+#include "registry/calls/ranks.h"
 #include "registry/recovery/roll_call.h"
 #include "registry/store/store.h"
 #include "security/api_server.h"
@@ -37,6 +38,9 @@ struct MemberHooks {
   // Before each call that is admitted, once the data is known to be of this release.
   std::function<Status()> open = ok;
   std::function<void(const std::string& host)> note_host = [](auto&) {};  // It has registered.
+  std::function<bool()> is_slow = [] { return false; };                   // See shunning.h.
+  // See Catalogue::for_one_call. Without it, calls use the server's store.
+  std::function<std::shared_ptr<Store>()> store_for_call;
   size_t members = 0;  // In its --members. With 0, it serves whoever calls.
   std::function<uint64_t()> cluster_id = [] { return 0; };  // Once it is ready.
 };
@@ -57,7 +61,7 @@ class RegistryServer {
   Endpoint address() const { return api_->address(); }
 
   // Once, before a call that a caller may send to any of its URLs. It fails if this member may be
-  // a stray for that caller; see strays.h.
+  // a stray for that caller (strays.h), or if the caller had better ask another (shunning.h).
   Status check_meant(grpc::ServerContext& call);
 
   // Who makes the call that this thread serves: an operator, a viewer, a host or a member. It
@@ -70,6 +74,11 @@ class RegistryServer {
 
   bool serves() const { return listening_ && hooks_.ready().ok(); }
   const std::shared_ptr<Store>& store() const { return store_; }
+  // For one call, once `admit` has let it in.
+  std::shared_ptr<Store> store_for_call() const {
+    return hooks_.store_for_call ? hooks_.store_for_call() : store_;
+  }
+  LowestRank& lowest_rank() { return lowest_rank_; }
   const Security& security() const { return security_; }
   const MemberHooks& hooks() const { return hooks_; }
   RollCall& roll_call() { return roll_call_; }
@@ -80,6 +89,7 @@ class RegistryServer {
   const Security security_;
   const MemberHooks hooks_;
   Lookout lookout_;
+  LowestRank lowest_rank_;
   RollCall roll_call_{*store_};
   std::atomic<bool> listening_ = false;
   std::atomic<uint64_t> calls_ = 0;

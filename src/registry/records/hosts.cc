@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
+#include "registry/records/listing.h"
 #include "registry/registry.h"
 
 namespace caravan {
@@ -200,23 +201,18 @@ Result<bool> Registry::is_alive(const std::string& host) {
   return snapshot.has(keys::alive(host));
 }
 
-Result<std::vector<HostEntry>> Registry::hosts() {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::hosts())}));
-  std::vector<HostEntry> hosts;
-  for (const std::string& name : names_under(snapshot, keys::hosts())) {
-    const Result<HostEntry> entry = host_in(snapshot, name);
-    if (absl::IsNotFound(entry.status())) continue;
-    // A host whose record is damaged cannot be reached, but it may well have guests.
-    hosts.push_back(entry.value_or(HostEntry()));
-    hosts.back().record.set_name(name);
-  }
-  return hosts;
-}
+Result<std::vector<HostEntry>> Registry::hosts() { return find_hosts(*store_, {}); }
 
-Result<std::map<std::string, records::Roster>> Registry::rosters() {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::hosts())}));
+Result<std::map<std::string, records::Roster>> Registry::rosters(
+    const std::set<std::string>& hosts) {
+  std::vector<KeyRange> ranges;
+  for (const std::string& host : hosts) {
+    for (const auto key : {keys::alive, keys::incarnation, keys::roster})
+      ranges.push_back(KeyRange::only(key(host)));
+  }
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance(ranges));
   std::map<std::string, records::Roster> rosters;
-  for (const std::string& name : names_under(snapshot, keys::hosts())) {
+  for (const std::string& name : hosts) {
     if (!snapshot.has(keys::alive(name))) continue;
     Result<records::Roster> roster = decode<records::Roster>(snapshot, keys::roster(name));
     if (roster.ok() && roster->incarnation() == incarnation_in(snapshot, name))

@@ -35,7 +35,7 @@ TEST_P(HostsTest, ARosterCountsOnlyWhileTheAgentThatWroteItIsAlive) {
   for (const Incarnation& host : {a_, b_, c_}) must(registry_.publish_roster(host, {}));
   must(registry_.sign_off(a_));
   start("b");
-  EXPECT_THAT(must(registry_.rosters()), ElementsAre(testing::Key("c")));
+  EXPECT_THAT(must(registry_.rosters({"a", "b", "c"})), ElementsAre(testing::Key("c")));
 }
 
 TEST_P(HostsTest, ACordonIsInTheNameOfTheFirstToOrderIt) {

@@ -55,11 +55,14 @@ Result<Ownership> Ownership::read(Store& store, std::vector<KeyRange> ranges, bo
   return ownership;
 }
 
-Result<Ownership> Ownership::read_host(Store& store, const std::string& host) {
-  ASSIGN_OR_RETURN(Ownership ownership, read(store, {KeyRange::under(keys::vm_on(host))}));
+Result<Ownership> Ownership::read_hosts(Store& store, const std::set<std::string>& hosts) {
+  std::vector<KeyRange> indexes;
+  indexes.reserve(hosts.size());
+  for (const std::string& host : hosts) indexes.push_back(KeyRange::under(keys::vm_on(host)));
+  ASSIGN_OR_RETURN(Ownership ownership, read(store, std::move(indexes)));
   std::vector<KeyRange> sources;  // Arrivals are still in their indexes.
   for (const records::Migration& move : ownership.moves_) {
-    if (move.status().destination() != host) continue;
+    if (!hosts.contains(move.status().destination())) continue;
     sources.push_back(KeyRange::under(keys::vm_on(move.status().source())));
   }
   ASSIGN_OR_RETURN(const Snapshot arrivals, store.read_at(ownership.revision_, sources));

@@ -9,6 +9,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -26,7 +27,10 @@ class Ownership {
   // Reads the keys of the VMs in `ranges`, by `store.read` or, if `glance`, by `store.glance`.
   static Result<Ownership> read(Store& store, std::vector<KeyRange> ranges, bool glance = false);
   // Covers all that the host owns, and perhaps others.
-  static Result<Ownership> read_host(Store& store, const std::string& host);
+  static Result<Ownership> read_host(Store& store, const std::string& host) {
+    return read_hosts(store, {host});
+  }
+  static Result<Ownership> read_hosts(Store& store, const std::set<std::string>& hosts);
 
   Revision revision() const { return revision_; }
   // By name, with their true owners and epochs.

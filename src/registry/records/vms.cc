@@ -8,6 +8,7 @@
 #include "registry/calls/inventory.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
+#include "registry/records/listing.h"
 #include "registry/records/marks.h"
 #include "registry/records/ownership.h"
 #include "registry/recovery/generation.h"
@@ -266,21 +267,10 @@ Result<std::vector<records::Vm>> Registry::locate(std::span<const records::Vm> v
   return found;
 }
 
-Result<std::vector<records::Vm>> Registry::vms() {
-  ASSIGN_OR_RETURN(const auto all,
-                   Ownership::read(*store_, {KeyRange::under(keys::vm())}, /*glance=*/true));
-  std::vector<records::Vm> vms;
-  for (const auto& [name, vm] : all.vms()) vms.push_back(vm);
-  return vms;
-}
+Result<std::vector<records::Vm>> Registry::vms() { return first_vms(*store_, 0); }
 
 Result<std::vector<records::Vm>> Registry::vms_on(const std::string& host) {
-  ASSIGN_OR_RETURN(const auto nearby, Ownership::read_host(*store_, host));
-  std::vector<records::Vm> vms;
-  for (const auto& [name, vm] : nearby.vms()) {
-    if (vm.host() == host) vms.push_back(vm);
-  }
-  return vms;
+  return caravan::vms_on(*store_, {host});
 }
 
 }  // namespace caravan

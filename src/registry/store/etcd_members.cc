@@ -12,8 +12,10 @@
 
 #include "base/socket.h"
 #include "registry/recovery/strays.h"
+#include "registry/store/shunning.h"
 #include "security/dialling.h"
 #include "security/grpc_security.h"
+#include "security/handshake.h"
 
 namespace caravan {
 namespace {
@@ -39,6 +41,12 @@ constexpr Duration kPingInterval = 5min;
 // When a fleet dials at once, callers who gave up sooner would only join the queue again, and it
 // would never shorten. A member that cannot be reached is still given up within seconds, by TCP.
 constexpr Duration kHandshake = 30s;
+
+// One URL may stand for several members, by a balancer or by a name with several addresses. So if
+// its member cannot serve, a few new connections are tried, and then none for a while.
+constexpr size_t kOtherWays = 4;
+// How long a caller that found no better member stays with a slow one.
+constexpr Duration kMakingDo = 10s;
 
 // How long a call has left. A process that stands still is not listening, so that does not count.
 class Patience {
@@ -72,6 +80,7 @@ class Race {
  public:
   struct Attempt {
     size_t member = 0;
+    bool has_choice = false;
     std::shared_ptr<grpc::Channel> channel;
     grpc::ClientContext context;
     std::unique_ptr<Message> response;
@@ -89,11 +98,14 @@ class Race {
     for (bool ignored = false; queue_.Next(&tag, &ignored);) continue;
   }
 
-  void start(size_t member, const std::shared_ptr<grpc::Channel>& channel) {
+  void start(size_t member, const std::shared_ptr<grpc::Channel>& channel,
+             bool has_choice = false) {
     Attempt& attempt = attempts_.emplace_back();
     attempt.member = member;
+    attempt.has_choice = has_choice;
     attempt.channel = channel;
     expected_.attach_to(attempt.context);
+    if (has_choice) shunning::say_there_is_a_choice(attempt.context);
     attempt.response.reset(prototype_.New());
     const auto call = grpc::TemplatedGenericStub<Message, Message>(channel).PrepareUnaryCall(
         &attempt.context, method_, request_, &queue_);
@@ -180,14 +192,29 @@ EtcdMembers::Channels EtcdMembers::channels() {
   return channels_;
 }
 
-std::shared_ptr<grpc::Channel> EtcdMembers::dial(const Target& target) const {
+std::shared_ptr<grpc::Channel> EtcdMembers::dial(const Target& target,
+                                                 std::optional<size_t> way) const {
   grpc::SslCredentialsOptions identity;
   if (const auto latest = security_ ? security_->credentials() : nullptr)
     identity = {latest->authority, latest->key, latest->certificate};
+  grpc::ChannelArguments arguments = direct_channel_arguments(kPingInterval, kHandshake);
+  HostPort address = target.address;
+  if (const auto all = way ? addresses_of(address) : std::vector<Endpoint>(); all.size() > 1) {
+    arguments.SetSslTargetNameOverride(address.host);
+    address.host = all[*way % all.size()].ip();
+  }
   return channel_to(
-      target.address,
-      target.tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
-      direct_channel_arguments(kPingInterval, kHandshake));
+      address, target.tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
+      arguments);
+}
+
+std::shared_ptr<grpc::Channel> EtcdMembers::another_way() {
+  MutexLock lock(mutex_);
+  if (targets_.size() > 1 || Clock::now() < next_way_) return nullptr;
+  const size_t way = ++ways_tried_;
+  if (way % kOtherWays == 0) next_way_ = Clock::now() + ways_.next();
+  lock.unlock();
+  return dial(targets_.front(), way);
 }
 
 bool EtcdMembers::may_redial() {
@@ -218,10 +245,22 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
   // Second tries at members that are only slow would keep them so.
   const Duration first_silence = std::clamp(3 * last_answer_took_.load(), kRedial, kLongestRedial);
   Instant next_redial = redial || unanswered_ ? began + first_silence : kNever;
+  const bool may_choose = began >= making_do_until_.load();
+  bool met_a_slow_one = false;
+  bool wants_another_way = false;
+  Instant next_way = count == 1 ? began + kRedial : kNever;
+  std::vector<grpc::Status> failures(count);  // The latest of each member.
   for (Patience patience; patience.lasts();) {
+    if (Clock::now() >= next_way) {  // A handshake that hangs.
+      next_way = kNever;
+      if (to_members[0]->GetState(false) == GRPC_CHANNEL_CONNECTING && !redial) {
+        if (const auto way = another_way()) race.start(0, way);
+      }
+    }
     if (Clock::now() >= next_start) {
       const size_t member = (first + started++) % count;
-      race.start(member, to_members[member]);
+      const auto way = std::exchange(wants_another_way, false) ? another_way() : nullptr;
+      race.start(member, way ? way : to_members[member], may_choose && (way || started <= count));
       // Whoever has had a cluster is slow to leave it for another.
       if (started == count)
         silence_counts_at = Clock::now() + (ever_answered_ ? 3 * kSilence : kSilence);
@@ -246,7 +285,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
       }
     }
     const Race::Attempt* const ended =
-        race.next_to_end(std::min({next_start, next_redial, patience.next_look()}));
+        race.next_to_end(std::min({next_start, next_redial, next_way, patience.next_look()}));
     if (ended == nullptr) continue;
     const Card card = Card::of(ended->context);
     if (card.kind == Card::kLarge) chosen_ = expected.chosen = 0;
@@ -257,6 +296,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
       ever_answered_ = true;
       preferred_ = ended->member;
       unanswered_ = false;
+      if (met_a_slow_one && !ended->has_choice) making_do_until_ = Clock::now() + kMakingDo;
       if (redial)
         last_answer_took_ = ended->channel == to_members[first] ? Clock::now() - began : 0s;
       if (security_) note_certificate(ended->context, *security_);
@@ -270,16 +310,21 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
       }
       return from_grpc(ended->status);
     }
-    // An agent goes on as if etcd were away, since it may yet be given another certificate.
-    if (ended->status.error_code() == grpc::UNAUTHENTICATED && security_ &&
-        security_->holder().is_person()) {
-      return {Code::kPermissionDenied, ended->status.error_message()};
-    }
+    failures[ended->member] = ended->status;
+    if (Status denied = check_admitted(failures, /*waits=*/true); !denied.ok()) return denied;
+    const bool is_slow = shunning::was_sent_elsewhere(ended->context);
+    met_a_slow_one |= is_slow;
+    // It runs, unlike one whose port is closed, and so a balancer may well keep it in use.
+    wants_another_way = count == 1 && card.cluster == 0 &&
+                        ended->status.error_code() == grpc::UNAVAILABLE &&
+                        (ended->channel->GetState(false) == GRPC_CHANNEL_READY ||
+                         may_be_of_a_handshake(ended->status.error_message()));
     if (is_refusal(ended->status) || (!is_refusal(trouble) && card.cluster == 0))
       trouble = ended->status;
     if (is_refusal(ended->status)) next_redial = kNever;
-    next_start = Clock::now() + (started % count == 0 ? pauses.next() : 0s);
+    next_start = Clock::now() + (started % count == 0 && !is_slow ? pauses.next() : 0s);
   }
+  RETURN_IF_ERROR(check_admitted(failures, /*waits=*/false));
   if (redial) last_answer_took_ = 0s;
   unanswered_ = trouble.error_code() == grpc::DEADLINE_EXCEEDED;
   for (size_t url = 0; url < count; ++url) {
@@ -289,14 +334,38 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
         Code::kUnavailable,
         "{}; the member at {} may not be the fleet's, since its --members lists too few for "
         "these URLs: correct that, or --etcd",
-        message_of(explain(trouble)), targets_[(first + url) % count].address.to_string());
+        message_of(explain(trouble, failures)),
+        targets_[(first + url) % count].address.to_string());
   }
-  return explain(trouble);
+  return explain(trouble, failures);
 }
 
-Status EtcdMembers::explain(const grpc::Status& trouble) const {
+// One member's clock may be wrong, so its refusal stands only if no other serves. An agent goes on
+// as if etcd were away, since it may yet be given another certificate.
+Status EtcdMembers::check_admitted(const std::vector<grpc::Status>& failures, bool waits) const {
+  if (!security_ || !security_->holder().is_person()) return ok();
+  const auto code = &grpc::Status::error_code;
+  const size_t refusals = std::ranges::count(failures, grpc::UNAUTHENTICATED, code);
+  const bool may_yet_serve =
+      waits && 2 * refusals <= failures.size() && std::ranges::any_of(failures, &grpc::Status::ok);
+  if (refusals == 0 || may_yet_serve) return ok();
+  return {Code::kPermissionDenied,
+          std::ranges::find(failures, grpc::UNAUTHENTICATED, code)->error_message()};
+}
+
+Status EtcdMembers::explain(const grpc::Status& trouble,
+                            const std::vector<grpc::Status>& failures) const {
   const std::string& message = trouble.error_message();
   if (!is_refusal(trouble)) {
+    for (size_t member = 0; member < failures.size(); ++member) {
+      const Target& target = targets_[member];
+      const std::string fault = handshake_fault(failures[member].error_message(), target.address,
+                                                target.tls ? security_ : nullptr);
+      if (fault.empty()) continue;
+      return error(Code::kUnavailable,
+                   "etcd at {} does not serve, and no connection can be made to {}: {}", urls_,
+                   target.address.to_string(), fault);
+    }
     return error(Code::kUnavailable,
                  "etcd at {} did not answer within {} s ({}); check that most of its members run "
                  "and can be reached",

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -51,9 +52,11 @@ class EtcdMembers {
   static Result<Target> target_of(const std::string& url);
   // They are made afresh when the credentials change, and while a name leads nowhere.
   Channels channels();
-  std::shared_ptr<grpc::Channel> dial(const Target& target) const;
+  std::shared_ptr<grpc::Channel> dial(const Target& target, std::optional<size_t> way = {}) const;
+  std::shared_ptr<grpc::Channel> another_way();  // Null if none is to be tried.
   bool may_redial();
-  Status explain(const grpc::Status& trouble) const;
+  Status check_admitted(const std::vector<grpc::Status>& failures, bool waits) const;
+  Status explain(const grpc::Status& trouble, const std::vector<grpc::Status>& failures) const;
 
   std::string urls_;
   Security security_;
@@ -65,6 +68,10 @@ class EtcdMembers {
   Backoff redials_ GUARDED_BY(mutex_){8s, 60s};
   Instant next_redial_ GUARDED_BY(mutex_);
   Instant next_lookup_ GUARDED_BY(mutex_);
+  Backoff ways_ GUARDED_BY(mutex_){8s, 60s};
+  Instant next_way_ GUARDED_BY(mutex_);
+  size_t ways_tried_ GUARDED_BY(mutex_) = 0;
+  std::atomic<Instant> making_do_until_{Instant()};
   std::atomic<bool> unanswered_ = false;
   std::atomic<size_t> preferred_ = 0;
   std::atomic<uint64_t> chosen_ = 0;  // See strays.h.

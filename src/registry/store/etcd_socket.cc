@@ -8,6 +8,7 @@
 #include <grpcpp/impl/rpc_method.h>
 #include <openssl/hmac.h>
 
+#include "base/check.h"
 #include "base/file.h"
 #include "base/ids.h"
 #include "proto/etcd.pb.h"
@@ -103,6 +104,15 @@ Status explain(const grpc::Status& status) {
   }
 }
 
+grpc::Status read_range(grpc::Channel& channel, const etcd::RangeRequest& request,
+                        etcd::RangeResponse& response, const std::stop_token& stop) {
+  grpc::ClientContext context;
+  const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+  return grpc::internal::BlockingUnaryCall<Message, Message>(
+      &channel, {"/etcdserverpb.KV/Range", grpc::internal::RpcMethod::NORMAL_RPC}, &context,
+      request, &response);
+}
+
 etcd::LeaseRequest naming(LeaseId lease) {
   etcd::LeaseRequest request;
   request.set_id(raw(lease));
@@ -117,6 +127,7 @@ EtcdSocket::EtcdSocket(const std::filesystem::path& socket)
                                          direct_channel_arguments(kPingInterval))) {}
 
 Result<Store::Reply> EtcdSocket::transact(const Transaction& transaction) {
+  if (transaction.has_writes()) return writes_.write(transaction);
   if (!ReadBatches::takes(transaction)) return send(transaction);
   return (transaction.ordered ? ordered_ : plain_).read(transaction);
 }
@@ -128,6 +139,9 @@ Result<Store::Reply> EtcdSocket::send_with(const std::string& token,
   // etcd would answer one without operations from this member's copy, however stale that is.
   if (request.success().empty())
     encode(Read{KeyRange::only(keys::unused())}, *request.add_success());
+  ++transactions_;
+  if (transaction.ordered || !transaction.writes.empty() || !transaction.parts.empty())
+    ++log_entries_;
   etcd::TxnResponse response;
   const Status status = call("/etcdserverpb.KV/Txn", request, response, token);
   if (absl::IsNotFound(status))
@@ -138,6 +152,32 @@ Result<Store::Reply> EtcdSocket::send_with(const std::string& token,
   reply.applied = response.succeeded();
   collect(response, reply);
   return reply;
+}
+
+Result<std::vector<Store::Reply>> EtcdSocket::send_each(
+    const std::vector<const Transaction*>& transactions) {
+  std::vector<Reply> replies(transactions.size());
+  if (transactions.size() == 1) {
+    ASSIGN_OR_RETURN(replies.front(), send(*transactions.front()));
+    return replies;
+  }
+  etcd::TxnRequest request;
+  for (const Transaction* const each : transactions)
+    encode(*each, *request.add_success()->mutable_txn());
+  // This is never carried out. Without it etcd would take the batch even while it is full, since it
+  // does not look into the parts.
+  encode(Write{keys::unused(), ""}, *request.add_failure());
+  ++transactions_;
+  ++log_entries_;
+  etcd::TxnResponse response;
+  RETURN_IF_ERROR(call("/etcdserverpb.KV/Txn", request, response));
+  CHECK(response.responses_size() == std::ssize(replies));
+  for (int i = 0; i < response.responses_size(); ++i) {
+    replies[i].revision = Revision{response.header().revision()};
+    replies[i].applied = response.responses(i).txn().succeeded();
+    collect(response.responses(i).txn(), replies[i]);
+  }
+  return replies;
 }
 
 Result<LeaseId> EtcdSocket::grant_lease(std::chrono::seconds ttl) {
@@ -161,20 +201,41 @@ Status EtcdSocket::revoke_lease(LeaseId lease) {
   return absl::IsNotFound(status) ? ok() : status;
 }
 
-Result<std::vector<Write>> EtcdSocket::changes(Revision after, Revision until) {
-  // One that has gone unread for longer may have fallen behind, and met a compaction.
-  constexpr Duration kShelfLife = 5s;
-  MutexLock lock(mutex_);
-  std::erase_if(watches_,
-                [&](auto& each) { return Clock::now() > each.second.second + kShelfLife; });
-  const auto kept = watches_.extract(after);
-  lock.unlock();
-  const auto watch =
-      kept ? kept.mapped().first : std::make_shared<EtcdWatch>(channel_, after, kPatience);
-  ASSIGN_OR_RETURN(std::vector<Write> writes, watch->changes_until(until));
-  lock.lock();
-  watches_.insert({until, {watch, Clock::now()}});
-  return writes;
+// For each page, etcd 3.4 walks all the rest of the range. So pages are as long as their bytes
+// allow.
+Result<EtcdSocket::Everything> EtcdSocket::read_everything(const std::stop_token& stop) {
+  constexpr int64_t kMostKeys = 100'000;
+  constexpr int64_t kBytes = 16 << 20;
+  etcd::RangeRequest request;
+  request.set_key(std::string(1, '\0'));
+  request.set_range_end(std::string(1, '\0'));
+  request.set_limit(kPageKeys);
+  Everything all;
+  while (true) {
+    etcd::RangeResponse page;
+    const grpc::Status status = read_range(*channel_, request, page, stop);
+    if (status.error_code() == grpc::RESOURCE_EXHAUSTED && request.limit() > 1) {
+      request.set_limit(request.limit() / 2);
+      continue;
+    }
+    RETURN_IF_ERROR(explain(status));
+    if (request.revision() == 0) request.set_revision(page.header().revision());
+    all.revision = Revision{request.revision()};
+    const auto bytes = static_cast<int64_t>(page.ByteSizeLong());
+    for (etcd::KeyValue& found : *page.mutable_kvs()) all.keys.push_back(change_of(found));
+    if (!page.more()) return all;
+    request.set_key(all.keys.back().write.key + '\0');
+    request.set_limit(std::clamp<int64_t>(request.limit() * kBytes / bytes, 1, kMostKeys));
+  }
+}
+
+Status EtcdSocket::check_uncompacted(Revision revision, const std::stop_token& stop) {
+  etcd::RangeRequest request;
+  request.set_key(keys::unused());
+  request.set_revision(raw(revision));
+  request.set_serializable(true);
+  etcd::RangeResponse nothing;
+  return explain(read_range(*channel_, request, nothing, stop));
 }
 
 std::string EtcdSocket::token_flag(const std::filesystem::path& key_file) {

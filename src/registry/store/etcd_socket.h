@@ -5,19 +5,19 @@
 #include <google/protobuf/message.h>
 #include <grpcpp/channel.h>
 
+#include <atomic>
 #include <filesystem>
-#include <map>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "base/clock.h"
-#include "base/mutex.h"
+#include "registry/store/key_history.h"
 #include "registry/store/read_batches.h"
 #include "registry/store/store.h"
+#include "registry/store/write_batches.h"
 
 namespace caravan {
-
-class EtcdWatch;
 
 // Each call is tried once. It fails with INVALID_ARGUMENT if it can never succeed, with
 // RESOURCE_EXHAUSTED if etcd is full, with `awaits_upgrade` while its own access control is on, and
@@ -33,7 +33,17 @@ class EtcdSocket final : public Store {
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override;
   Result<bool> renew_lease(LeaseId lease) override;
   Status revoke_lease(LeaseId lease) override;
-  Result<std::vector<Write>> changes(Revision after, Revision until) override;
+
+  // For the catalogue. These take as long as they need, unless they are stopped.
+  struct Everything {
+    Revision revision = Revision::kNone;
+    std::vector<Change> keys;
+  };
+  Result<Everything> read_everything(const std::stop_token& stop);
+  Status check_uncompacted(Revision revision, const std::stop_token& stop);
+
+  uint64_t transactions() const { return transactions_; }  // That it has sent.
+  uint64_t log_entries() const { return log_entries_; }    // Those of them that went by the log.
 
   // Turns etcd's own access control off, if it is on and `vet` accepts etcd's list of revocations.
   // etcd must have been started with `token_flag(key_file)`, for a file of random letters that only
@@ -49,18 +59,18 @@ class EtcdSocket final : public Store {
  private:
   Result<Reply> send(const Transaction& transaction) { return send_with("", transaction); }
   Result<Reply> send_with(const std::string& token, const Transaction& transaction);
+  Result<std::vector<Reply>> send_each(const std::vector<const Transaction*>& transactions);
   // etcd's NOT_FOUND comes through too.
   Status call(const char* method, const google::protobuf::Message& request,
               google::protobuf::Message& response, const std::string& token = "");
 
   const std::shared_ptr<grpc::Channel> channel_;
+  std::atomic<uint64_t> transactions_ = 0;
+  std::atomic<uint64_t> log_entries_ = 0;
   // Plain reads, such as the one before a commit, do not wait for the log.
   ReadBatches plain_{std::bind_front(&EtcdSocket::send, this), kPatience / 10};
   ReadBatches ordered_{std::bind_front(&EtcdSocket::send, this), kPatience / 10};
-  Mutex mutex_;
-  // By the revision up to which each has been read, and with the time of that.
-  std::multimap<Revision, std::pair<std::shared_ptr<EtcdWatch>, Instant>> watches_
-      GUARDED_BY(mutex_);
+  WriteBatches writes_{std::bind_front(&EtcdSocket::send_each, this), kPatience / 30};
 };
 
 }  // namespace caravan

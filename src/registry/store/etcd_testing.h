@@ -17,7 +17,7 @@
 
 #include "base/socket.h"
 #include "registry/calls/server.h"
-#include "registry/store/etcd_socket.h"
+#include "registry/store/catalogue.h"
 #include "registry/store/etcd_store.h"
 #include "registry/store/memory_store.h"
 #include "security/testing.h"
@@ -74,7 +74,7 @@ class TestEtcd {
     return must(connect_to_etcd(urls(first), security_));
   }
 
-  std::shared_ptr<Store> socket(size_t member) const {
+  std::shared_ptr<EtcdSocket> socket(size_t member) const {
     return std::make_shared<EtcdSocket>(folder_.path() / fmt::format("m{}:0", member));
   }
 
@@ -123,7 +123,9 @@ class TestEtcd {
 
   void serve(size_t index, const Security& identity) {
     Member& member = members_[index];
-    member.registry = std::make_unique<RegistryServer>(socket(index), identity);
+    const auto copy = std::make_shared<Catalogue>(socket(index));
+    member.registry = std::make_unique<RegistryServer>(
+        copy, identity, MemberHooks{.store_for_call = [copy] { return copy->for_one_call(); }});
     must(member.registry->listen(must(Endpoint::parse("127.0.0.1:0"))));
     member.url = (identity ? "https://" : "http://") + member.registry->address().to_string();
   }

@@ -11,15 +11,25 @@ namespace {
 
 Status unknown_changes() { return error(Code::kOutOfRange, "etcd cannot tell what has changed"); }
 
+// It begins a revision early, since a compaction drops the erasures of its own revision without a
+// word.
+etcd::WatchRequest request_for_all(Revision after) {
+  etcd::WatchRequest request;
+  request.mutable_create()->set_key(std::string(1, '\0'));
+  request.mutable_create()->set_range_end(std::string(1, '\0'));
+  request.mutable_create()->set_start_revision(raw(after));
+  return request;
+}
+
 }  // namespace
 
-EtcdWatch::EtcdWatch(const std::shared_ptr<grpc::Channel>& channel, Revision after,
-                     Duration patience)
-    : after_(after),
-      patience_(patience),
-      stream_(
+EtcdWatch::EtcdWatch(const std::shared_ptr<grpc::Channel>& channel, Revision after)
+    : stream_(
           grpc::TemplatedGenericStub<etcd::WatchRequest, etcd::WatchResponse>(channel).PrepareCall(
-              &context_, "/etcdserverpb.Watch/Watch", &queue_)) {}
+              &context_, "/etcdserverpb.Watch/Watch", &queue_)),
+      after_(after) {
+  stream_->StartCall(this);
+}
 
 EtcdWatch::~EtcdWatch() {
   context_.TryCancel();
@@ -28,44 +38,38 @@ EtcdWatch::~EtcdWatch() {
   for (bool ignored = false; queue_.Next(&tag, &ignored);) continue;
 }
 
-// The stream also ends at a change that is too large to be sent.
-Status EtcdWatch::await() {
+// Every revision changes some key, so a watch of all keys can tell that it has missed none.
+Result<EtcdWatch::News> EtcdWatch::next(Duration patience) {
+  News news;
   void* tag = nullptr;
   bool done = false;
-  if (queue_.AsyncNext(&tag, &done, to_deadline(Clock::now() + patience_)) !=
+  if (queue_.AsyncNext(&tag, &done, to_deadline(Clock::now() + patience)) !=
       grpc::CompletionQueue::GOT_EVENT)
-    return error(Code::kUnavailable, "a member's etcd gave no reply");
-  return done ? ok() : unknown_changes();
+    return news;
+  // The stream also ends at a change that is too large to be sent.
+  if (!done || response_.canceled() || response_.compact_revision() != 0) return unknown_changes();
+  if (!std::exchange(asked_, true)) {
+    stream_->Write(request_for_all(after_), this);
+    return news;
+  }
+  for (etcd::WatchResponse::Event& event : *response_.mutable_events()) {
+    const Revision revision{event.kv().mod_revision()};
+    if (revision <= after_) continue;
+    if (revision < reached_ || raw(revision) > raw(reached_) + 1) return unknown_changes();
+    reached_ = revision;
+    news.late |= raw(revision) != response_.header().revision();
+    Change& change = news.changes.emplace_back(change_of(*event.mutable_kv()));
+    if (event.erased()) change.write.value.reset();
+  }
+  response_.Clear();
+  stream_->Read(&response_, this);
+  return news;
 }
 
-// Every revision changes some key, so a watch of all keys knows when it has caught up. It begins a
-// revision early, since a compaction drops the erasures of its own revision without a word.
-Result<std::vector<Write>> EtcdWatch::changes_until(Revision until) {
-  if (!std::exchange(begun_, true)) {
-    stream_->StartCall(this);
-    RETURN_IF_ERROR(await());
-    etcd::WatchRequest request;
-    request.mutable_create()->set_key(std::string(1, '\0'));
-    request.mutable_create()->set_range_end(std::string(1, '\0'));
-    request.mutable_create()->set_start_revision(raw(after_));
-    stream_->Write(request, this);
-    RETURN_IF_ERROR(await());
-  }
-  while (reached_ < until) {
-    stream_->Read(&response_, this);
-    RETURN_IF_ERROR(await());
-    if (response_.compact_revision() != 0) return unknown_changes();
-    for (const auto& event : response_.events()) {
-      reached_ = Revision{event.kv().mod_revision()};
-      if (reached_ <= after_) continue;
-      Write& write = unread_.emplace_back(reached_, Write::erase(event.kv().key())).second;
-      if (!event.erased()) write.value = event.kv().value();
-    }
-  }
-  std::vector<Write> writes;
-  for (; !unread_.empty() && unread_.front().first <= until; unread_.pop_front())
-    writes.push_back(std::move(unread_.front().second));
-  return writes;
+Change change_of(etcd::KeyValue& found) {
+  return {
+      Revision{found.mod_revision()},
+      {std::move(*found.mutable_key()), std::move(*found.mutable_value()), LeaseId{found.lease()}}};
 }
 
 }  // namespace caravan

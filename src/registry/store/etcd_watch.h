@@ -2,39 +2,38 @@
 
 #include <grpcpp/generic/generic_stub.h>
 
-#include <deque>
 #include <memory>
 #include <vector>
 
 #include "proto/etcd.pb.h"
-#include "registry/store/store.h"
+#include "registry/store/key_history.h"
 
 namespace caravan {
 
-// A stream of all that etcd writes. etcd attends to a new one only every 100 ms, so it pays to keep
-// it. One thread at a time uses it.
+Change change_of(etcd::KeyValue& found);  // It takes the bytes.
+
+// A stream of all that etcd writes. One thread uses it.
 class EtcdWatch {
  public:
-  // Each message from etcd may take `patience`.
-  EtcdWatch(const std::shared_ptr<grpc::Channel>& channel, Revision after, Duration patience);
+  EtcdWatch(const std::shared_ptr<grpc::Channel>& channel, Revision after);
   ~EtcdWatch();
 
-  // As Store::changes, from where the last call ended. After a failure it is of no more use.
-  Result<std::vector<Write>> changes_until(Revision until);
+  struct News {
+    std::vector<Change> changes;  // Those of the next few whole revisions, with no gap.
+    bool late = false;            // etcd had gone on meanwhile, and has read them from its disk.
+  };
+  // There are none if `patience` runs out. After a failure the watch is of no more use.
+  Result<News> next(Duration patience);
 
  private:
-  Status await();
-
-  const Revision after_;
-  const Duration patience_;
   grpc::ClientContext context_;
   grpc::CompletionQueue queue_;
   etcd::WatchResponse response_;
   const std::unique_ptr<grpc::ClientAsyncReaderWriter<etcd::WatchRequest, etcd::WatchResponse>>
       stream_;
-  bool begun_ = false;
+  bool asked_ = false;
+  const Revision after_;
   Revision reached_ = after_;
-  std::deque<std::pair<Revision, Write>> unread_;
 };
 
 }  // namespace caravan

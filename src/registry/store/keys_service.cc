@@ -36,7 +36,8 @@ Result<Store::Reply> view(Store& store, const Principal& viewer, const Transacti
   std::vector<Read> reads;
   if (!gather_reads(transaction, reads)) return needs_an_operator(viewer);
   ASSIGN_OR_RETURN(Store::Reply reply, store.transact({.conditions = transaction.conditions,
-                                                       .reads = transaction.reads}));
+                                                       .reads = transaction.reads,
+                                                       .pick = transaction.pick}));
   for (size_t next = transaction.reads.size(); reply.applied && next < reads.size();) {
     Transaction more;
     while (next < reads.size() && more.reads.size() < Transaction::kMaxOperations) {
@@ -70,6 +71,7 @@ class KeysService final : public store::Keys::Service {
                         store::Reply* reply) override {
     return to_grpc([&]() -> Status {
       RETURN_IF_ERROR(server_.check_meant(*context));
+      ASSIGN_OR_RETURN(const LowestRank::Place place, server_.lowest_rank().enter());
       ASSIGN_OR_RETURN(const Caller caller, server_.admit_after_roll_call());
       // Another member has answered, or the caller has given up.
       if (context->IsCancelled()) return absl::CancelledError();
@@ -81,7 +83,8 @@ class KeysService final : public store::Keys::Service {
         RETURN_IF_ERROR(server_.admit().status());
         transaction.conditions.push_back(Condition::not_written_since(list, before.revision));
       }
-      ASSIGN_OR_RETURN(Store::Reply result, transact_as(store_, caller, transaction));
+      ASSIGN_OR_RETURN(Store::Reply result,
+                       transact_as(*server_.store_for_call(), caller, transaction));
       *reply = to_wire(std::move(result));
       return ok();
     }());

@@ -86,6 +86,13 @@ struct Read {
   Revision revision = Revision::kNone;  // kNone is the latest.
 };
 
+// Some of the hosts, by all of these. listing.h has the use of it.
+struct HostPick {
+  std::map<std::string, std::string> labels;
+  std::string neighbours_of;  // Those of that host's site, or all if it has none.
+  size_t limit = 0;           // The first so many by name. 0 is all.
+};
+
 // All of this happens at one revision. Every condition, of the parts too, is judged before anything
 // is written, and a key that is given a value may not be written again.
 struct Transaction {
@@ -109,6 +116,9 @@ struct Transaction {
   bool urgent = false;
   // Its caller allows for a second run, so it needs no receipt, which a full etcd would refuse.
   bool repeatable = false;
+  // For one read of the hosts' keys, and nothing else. The store may leave out all but those that
+  // a HostEntry of these hosts is made of.
+  std::optional<HostPick> pick;
 };
 
 // Thread-safe. After UNAVAILABLE a transaction may have happened, or may yet. A store may also try

@@ -43,6 +43,11 @@ store::Transaction to_wire(const Transaction& transaction) {
     out.set_revision(raw(read.revision));
   }
   message.set_ordered(transaction.ordered);
+  if (const std::optional<HostPick>& pick = transaction.pick) {
+    message.mutable_pick()->mutable_labels()->insert(pick->labels.begin(), pick->labels.end());
+    message.mutable_pick()->set_neighbours_of(pick->neighbours_of);
+    message.mutable_pick()->set_limit(pick->limit);
+  }
   return message;
 }
 
@@ -56,6 +61,9 @@ Transaction from_wire(const store::Transaction& message) {
     transaction.parts.push_back(from_wire(each));
   for (const store::Read& each : message.reads())
     transaction.reads.push_back({range_of(each), each.limit(), Revision{each.revision()}});
+  if (const store::HostPick& pick = message.pick(); message.has_pick())
+    transaction.pick = {
+        {pick.labels().begin(), pick.labels().end()}, pick.neighbours_of(), pick.limit()};
   return transaction;
 }
 

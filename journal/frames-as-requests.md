@@ -24,6 +24,36 @@ These were compared on paper. `keeper/port.h` has the result.
 
 If the source's QEMU dies during a loan, its keeper ends too, and the guest has no network until the commit. We left that, since the keeper's end is how the agent hears of the death.
 
+## Checkpoints by lines
+
+A checkpoint took each written page whole. Now the keeper reads a page as the guest's first write opens it, compares it at the stop, and names the lines that differ, as a simulated guest does.
+It keeps at most 4 MiB of such copies, and any other page goes whole. To compare with the frame would have needed no copy, but that is right only for a page's first checkpoint.
+
+Two Redis guests of 128 MiB under TCG were on loan for 4 s, each with a client that appended and read. The limit was 50 Mbit/s, and the figure is the way back's bytes over the checkpoints. There were three runs of each build.
+The machine was busy, with a load of 175 for the first row and 53 for the second, so only the bytes compare, and a longer wait also makes a larger checkpoint.
+
+| build | KB a checkpoint | an append, median, ms | the longest wait when the destination is killed, s |
+| --- | --- | --- | --- |
+| Whole pages | 432, 441, 460 | 124 to 126 | 0.65, 0.90, 1.08 |
+| Lines | 82, 83, 83 | 17 to 19 | 0.57, 0.61, 0.63 |
+
+The source now needs its own QEMU for the other lines. If that has died, they come out as noise, which must not count as damage, since the guest may still commit.
+
+## A guest whose agent is down
+
+A guest pays for its splits afterwards, and could owe 8 MiB. So one that wrote stood still until its agent was back. Without an agent nobody else takes frames, so the guests may as well use the host's room.
+
+| option | why, or why not |
+| --- | --- |
+| No limit without an agent | The cap would not hold. |
+| A share that is set whenever the guest pays | An idle guest would keep a share from when the host was empty. |
+| **A share that each tick sets, and that counts only once the ticks have stopped** | Chosen. The guests divide half of the room, since that may shrink between the last tick and the agent's end. |
+
+## Pages that have just arrived
+
+Each private page of a moved guest cost two faults when it was first written. An independent check found that a guest of 4 GiB then took 7 to 9 s to read its memory once, and 0.2 to 0.3 s
+if the keeper had put the pages in place by itself. `Pager::settle_in_some` now does that after the commit. We have not repeated that measurement.
+
 ## Steadiness
 
 The 15 tests that CI runs passed 20 times of 20, six at a time, on 32 cores at a load of 80 to 120. They take about 170 s of one worker. The others have the mark `thorough`.

@@ -46,6 +46,8 @@ class GuestKind {
   virtual std::unique_ptr<ProcessGuest> reopen(Hypervisor& host, GuestRegion region) const = 0;
   // The program that executes it, and any flags for that.
   virtual std::vector<std::string> command() const = 0;
+  // Whatever its guests are owed every Hypervisor::kTickInterval.
+  virtual void tick(Hypervisor& /*host*/) const {}
 };
 
 // The last is the default, which takes whatever the others do not.
@@ -70,6 +72,9 @@ class ProcessBackend : public Backend {
 
  protected:
   const GuestKind& kind_of(std::string_view boot) const;
+  void tick_kinds(Hypervisor& host) const {
+    for (const auto& kind : kinds_) kind->tick(host);
+  }
   // How many guests were made since the last call. Each is about to want a process.
   int take_newcomers() { return std::exchange(newcomers_, 0); }
 

@@ -159,6 +159,7 @@ void GuestProcesses::serve(Hypervisor& hypervisor) {
     for (int i = 0; i < count; ++i) dispatch(hypervisor, events[i].data.u64);
     if (Clock::now() >= next_tick) {
       hypervisor.tick();
+      tick_kinds(hypervisor);
       next_tick = Clock::now() + Hypervisor::kTickInterval;
     }
   }

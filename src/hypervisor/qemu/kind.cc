@@ -164,6 +164,19 @@ class Kind final : public GuestKind {
     return {keeper_program(), "--bridge", bridge_};
   }
 
+  // The guests get half of the host's room between them, since it may shrink before the next tick.
+  void tick(Hypervisor& host) const override {
+    constexpr Duration kAgentGoneAfter = 3 * Hypervisor::kTickInterval;
+    const auto vms = host.select([](const Vm& vm) { return vm.memory().mapped_by_kernel(); });
+    if (vms.empty()) return;
+    const auto pages = static_cast<uint32_t>(host.store().room() / 2 / vms.size());
+    for (const auto& vm : vms) {
+      const Annex annex(ProcessGuest::of(*vm).region());
+      annex->overdraft_from = host.environment().now() + kAgentGoneAfter;
+      annex->overdraft_pages = pages;
+    }
+  }
+
  private:
   Result<Boot> check(Hypervisor& host, std::string_view text, uint32_t pages) const {
     ASSIGN_OR_RETURN(Boot boot, Boot::parse(text));

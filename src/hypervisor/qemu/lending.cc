@@ -20,7 +20,10 @@ void Lending::begin(uint64_t /*seed*/) {
 
 Checkpoint Lending::take_checkpoint() {
   Checkpoint checkpoint{.state = execution_.save_state()};
-  region_.dirty_log().harvest([&](PageNumber page) { checkpoint.written.push_back(page); });
+  region_.dirty_log().harvest([&](PageNumber page) {
+    checkpoint.written.push_back(page);
+    checkpoint.lines.push_back(annex_.lines(page).exchange(0));
+  });
   return checkpoint;
 }
 

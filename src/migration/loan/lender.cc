@@ -142,7 +142,10 @@ void Lender::offer_together(std::vector<Staged> checkpoints) {
   for (Staged& checkpoint : checkpoints) {
     const GuestIndex guest = checkpoint.guest;
     if (!wanted(checkpoint)) continue;
-    if (!checkpoint.lines.empty() && checkpoint.restored != checkpoint.left) {
+    // The other lines may have died with a mortal guest's process, and then its copy here is no
+    // use.
+    if (!checkpoint.lines.empty() && checkpoint.restored != checkpoint.left &&
+        group_[guest]->runnable()) {
       checkpoint.checks.push_back({.found = checkpoint.left, .held = checkpoint.restored});
       for (const PageNumber page : checkpoint.written)
         checkpoint.checks.back().pages.push_back(raw(page));

@@ -5,7 +5,17 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import FAILED, PAGE, REFUSED, apply_herd, frames_of, output_of, snapshot, wait_until
+from harness import (
+    FAILED,
+    MIB,
+    PAGE,
+    REFUSED,
+    apply_herd,
+    frames_of,
+    output_of,
+    snapshot,
+    wait_until,
+)
 
 from .rig import FAMILY, HEIRLOOM, RAM, Scribes, boot_flags, shell
 
@@ -214,6 +224,8 @@ def test_guests_outlive_their_agent_and_the_next_one_adopts_them(qemu):
     pids = {name: vm["pid"] for name, vm in qemu.vms().items()}
     with Scribes(qemu, FAMILY) as scribes:
         qemu.hosts["a"].kill_agent()
+        # That is more than it may owe an agent that is there.
+        qemu.ask("cousin", "DEBUG", "POPULATE", 16 * MIB // PAGE, "meanwhile", PAGE)
         scribes.wait_for_answers()
         qemu.hosts["a"].start()
         assert {name: vm["pid"] for name, vm in qemu.vms().items()} == pids
@@ -222,3 +234,15 @@ def test_guests_outlive_their_agent_and_the_next_one_adopts_them(qemu):
         qemu.move([*FAMILY, "grandchild"], "b")
         assert qemu.ask("grandchild", "EXISTS", "heirloom:1999") == 1
     qemu.assert_no_leaks()
+
+
+@pytest.mark.thorough
+def test_a_clone_has_its_own_link_local_address(qemu):
+    def address(name):
+        return [line for line in shell(qemu.cli, name, "ip -6 addr show eth0") if "fe80" in line]
+
+    qemu.create("parent", then="echo 0 >/proc/sys/net/ipv6/conf/eth0/disable_ipv6")
+    (parents,) = wait_until(lambda: address("parent"), "the parent's address")
+    qemu.cli("vm", "clone", "parent", "child")
+    (childs,) = wait_until(lambda: address("child"), "the child's address")
+    assert childs.split()[1] != parents.split()[1]

@@ -12,6 +12,7 @@
 
 #include "base/fixed_string.h"
 #include "base/units.h"
+#include "hypervisor/lines.h"
 #include "hypervisor/process/abi/guest_region.h"
 
 namespace caravan::qemu {
@@ -107,6 +108,10 @@ class Annex {
     std::atomic<bool> on_loan;  // Here, from another host.
     // When this grows, a QEMU that has run the guest is thrown away with all of its pages.
     std::atomic<uint64_t> loans_abandoned;
+    // From that instant the guest may split so many more pages unpaid. An agent keeps putting it
+    // off, so it comes only once that has died or froze, and nobody else takes the host's frames.
+    std::atomic<Instant> overdraft_from;
+    std::atomic<uint32_t> overdraft_pages;
     // The number of a checkpoint's state, until its places are set.
     std::atomic<uint64_t> applying;
     std::atomic<bool> mapped;        // Every page has been given its frame.
@@ -118,8 +123,7 @@ class Annex {
   };
 
   static size_t bytes_for(uint32_t pages) {
-    const size_t place_bytes = (pages * sizeof(std::atomic<Place>) + 7) / 8 * 8;
-    return sizeof(Fixed) + log_bytes(pages) + place_bytes;
+    return lines_offset(pages) + pages * sizeof(std::atomic<Lines>);
   }
   explicit Annex(const GuestRegion& region)
       : start_(region.annex().data()), pages_(region.pages()), cpu_(region.control().cpu) {}
@@ -128,6 +132,10 @@ class Annex {
   std::atomic<Place>& operator[](PageNumber page) const {
     return reinterpret_cast<std::atomic<Place>*>(start_ + sizeof(Fixed) +
                                                  log_bytes(pages_))[raw(page)];
+  }
+  // On loan: those that have changed since the page was last in a checkpoint, at least.
+  std::atomic<Lines>& lines(PageNumber page) const {
+    return reinterpret_cast<std::atomic<Lines>*>(start_ + lines_offset(pages_))[raw(page)];
   }
   // The pages of which QEMU may still see older bytes. It drops those before it runs again.
   DirtyLog replaced() const {
@@ -149,6 +157,9 @@ class Annex {
 
   static size_t log_bytes(uint32_t pages) {
     return DirtyLog::words_for(pages) * sizeof(DirtyLog::Word);
+  }
+  static size_t lines_offset(uint32_t pages) {
+    return sizeof(Fixed) + log_bytes(pages) + (pages * sizeof(std::atomic<Place>) + 7) / 8 * 8;
   }
 
   std::byte* start_;

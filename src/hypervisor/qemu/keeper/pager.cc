@@ -5,6 +5,8 @@
 namespace caravan::qemu {
 namespace {
 
+constexpr size_t kMostKeptBefore = 4 * kMiB / kPageBytes;  // Out of the guest's overhead.
+
 // QEMU has a copy, and the page still holds the frame that this came from.
 bool is_unpaid(Place place) {
   return place == Place::kSplitting || place == Place::kSplit || place == Place::kTaken;
@@ -157,8 +159,7 @@ Result<Pager::Outcome> Pager::resolve(Ram::Fault& fault, Instant now, bool stopp
     const std::optional<FrameId> frame = frame_if_present(page);
     if (!frame) return Outcome::kAbsent;
     // A read may take a copy too.
-    if (!stopping && (annex_[page] == Place::kShared || annex_->on_loan) &&
-        unpaid_.size() >= kMostUnpaidSplits)
+    if (!stopping && (annex_[page] == Place::kShared || annex_->on_loan) && owes_too_much(now))
       return Outcome::kAtLimit;
     RETURN_IF_ERROR(bring_in(page, *frame));
     fault.missing = false;
@@ -236,8 +237,13 @@ Instant Pager::limit_lapses_at() const {
   return at == Instant{} || annex_->on_loan ? kNever : at;
 }
 
+bool Pager::owes_too_much(Instant now) const {
+  const bool may_overdraw = !annex_->on_loan && now >= annex_->overdraft_from.load();
+  return unpaid_.size() >= kMostUnpaidSplits + (may_overdraw ? annex_->overdraft_pages.load() : 0);
+}
+
 bool Pager::at_limit(PageNumber page, Instant now) {
-  if (annex_[page] == Place::kShared && unpaid_.size() >= kMostUnpaidSplits) return true;
+  if (annex_[page] == Place::kShared && owes_too_much(now)) return true;
   const uint64_t limit = control_.dirty_limit;
   if (control_.pages_dirtied < limit || now >= limit_lapses_at()) return false;
   if (std::exchange(waiting_at_limit_, limit) != limit) agent_.ring();
@@ -249,6 +255,9 @@ void Pager::open(PageNumber page) {
   if (is_open_.insert(raw(page))) {
     open_.push_back(page);
     ++control_.pages_dirtied;
+    if (annex_->on_loan && before_.size() < kMostKeptBefore &&
+        !ram_.bytes().read(page, before_[page]))
+      before_.erase(page);
   }
   ram_.unprotect(page);
 }
@@ -257,11 +266,20 @@ Status Pager::sweep() {
   std::ranges::sort(open_);
   RETURN_IF_ERROR(ram_.protect(open_));
   for (const PageNumber page : open_) {
+    if (annex_->on_loan) annex_.lines(page) |= lines_changed(page);
     region_.dirty_log().mark(page);
     is_open_.erase(raw(page));
   }
   open_.clear();
+  before_.clear();
   return ok();
+}
+
+Lines Pager::lines_changed(PageNumber page) const {
+  const auto before = before_.find(page);
+  std::array<std::byte, kPageBytes> bytes;
+  if (before == before_.end() || !ram_.bytes().read(page, bytes)) return kAllLines;
+  return lines_that_differ(before->second, bytes);
 }
 
 // A processor can stop between a fault and its write. The page then counts as QEMU's own, and would

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "base/bitmap.h"
@@ -71,9 +72,11 @@ class Pager {
   void ask_for_absent();
   bool may_overshoot(Instant now);
   Instant limit_lapses_at() const;
+  bool owes_too_much(Instant now) const;
   bool at_limit(PageNumber page, Instant now);
   void open(PageNumber page);
   Status sweep();
+  Lines lines_changed(PageNumber page) const;
   void confirm_splits();
   void have_splits_paid();
 
@@ -93,6 +96,8 @@ class Pager {
   std::vector<Ram::Fault> waiting_;
   std::vector<PageNumber> open_;
   Bitmap is_open_;
+  // On loan: what the open pages held as they were opened.
+  std::unordered_map<PageNumber, std::array<std::byte, kPageBytes>> before_;
   Bitmap has_copy_;  // Or has leave to make one.
   std::deque<PageNumber> unpaid_;
   Instant pay_at_{};

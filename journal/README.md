@@ -115,6 +115,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | [crowd.md](crowd.md) | What each guest of a crowd costs |
 | [streams.md](streams.md) | Streams without the host's lock |
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
+| [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |
+| [lineage.md](lineage.md) | Private pages cross as differences from their template |
 | [differences.md](differences.md) | Small writes go back as lines |
 | [prepared-copy.md](prepared-copy.md) | A copy that is kept in step for a later drain |
 | [saves.md](saves.md) | Saving a host to its disk, and resuming it once |

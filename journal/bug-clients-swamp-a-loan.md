@@ -66,7 +66,6 @@ The test is `Order.APipelineKeepsItsPlaceWhileItWaitsForALoanThatStandsStill`.
 An independent check of that fix found that others can fill the queue, so that a connection has no request in it. A wait for room now does not count either.
 With pipelines of 10,000 small writes, three runs of four had refusals before, and none of four after. The test is `Order.AlsoIfOthersHaveLeftTheQueueNoRoomForIt`.
 
-## Still open: readers close a writer at the commit
+## Readers closed a writer at the commit
 
-The replies that are owed to readers still cross the link, ahead of a writer's few bytes. If that takes over 2 s, the writer's connection is closed: `readers-close-a-writer-at-the-commit`.
-To leave them out, the destination would have to know which replies are to reads on connections without a write, and it knows no connections.
+The replies that were owed to readers crossed the link ahead of a writer's few bytes. If that took over 2 s, the writer's connection was closed. [loan-windows.md](loan-windows.md) has the fix.

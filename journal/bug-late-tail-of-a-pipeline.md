@@ -36,7 +36,7 @@ A proxy acknowledges in its client's place, so behind one the close is still und
 **That fix made a plain pipeline hang,** as an independent tester found. A client that reads only when it has sent all could acknowledge nothing, and the VM read no more of it.
 A socket that is full of replies now counts as the proof, as it does elsewhere, since its close would be a reset. The test is `Process.AndSoIsOneWhoseClientReadsOnlyWhenItHasSentAll`.
 
-The same tester saw the close after half a second hit a client that was still sending, when the way to it lost packets for that long after a freeze. That is open: `pipeline-is-cut-off-after-one-byte-of-its-reply`.
+The same tester saw the close after half a second hit a client that was still sending, when the way to it lost packets for that long after a freeze. [busy-pipelines.md](busy-pipelines.md) has the fix.
 
 ## The host's own queue dropped the byte
 

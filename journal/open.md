@@ -53,8 +53,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### A client waits for too long, or its request fails
 
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
-1. **After a freeze and half a second of lost packets, a long pipeline that another write overtakes is closed after one byte of a reply.** It is not executed. Release 0.1.0 serves it, but lets one that was given up overwrite a later write ([the entry](bug-late-tail-of-a-pipeline.md)): `pipeline-is-cut-off-after-one-byte-of-its-reply`.
-1. **If hundreds of readers are owed replies at the commit and the way back is slow, a writer can wait for 3 s and lose its connection,** since their replies cross the link ahead of its own ([the entry](bug-clients-swamp-a-loan.md)): `readers-close-a-writer-at-the-commit`.
+1. **A connection with a megabyte of writes waiting is closed if the commit comes while it proves that it is open.** The write is not executed ([the entry](busy-pipelines.md)). The test is `Order.KnownDefectNorDoesACommitCloseOneThatIsProvingItself`.
 1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced, and neither has a test.
 1. **On a very busy machine, a way back that falls to 200 kbit/s can keep a client waiting for just over a second.** A loan may take about 0.9 s of that by design. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle` failed in 1 run of 20 at a load of 115, with 1.026 s.
 1. **If a path that was slow from the start is cut within 0.1 s of its recovery, a client waits for up to 1.6 s,** against P4. The source has not yet heard that the long lease was replaced ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `SlowStart.KnownDefectAndOfOneThatComesJustAsThePathRecovers`.

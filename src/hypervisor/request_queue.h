@@ -39,6 +39,8 @@ class RequestQueue {
   virtual Excerpt requests(uint64_t offset, size_t most_bytes) const = 0;
   // Since when its clients' oldest request has waited, if any in the queue is unanswered.
   virtual std::optional<Instant> waiting_since() const = 0;
+  // For how much longer one has waited if its time behind its own client's requests is counted.
+  virtual Duration wait_in_pipeline() const { return {}; }
   // What those that are unanswered, and their replies, may come to.
   virtual size_t waiting_bytes() const = 0;
   // The guest stays on the destination, and no other request has been executed or ever will be. So
@@ -56,7 +58,8 @@ class RequestQueue {
   virtual void set_polled(bool polled) = 0;
   // From that offset on. The guest must be paused.
   virtual Excerpt replies(uint64_t offset) const = 0;
-  // The same after Lending::end, while it runs. Empty if a request is still being executed.
+  // The same after Lending::end, while it runs. Empty if a request is still being executed. Its
+  // bytes are only for `take_last_replies`, and may leave out what no client needs.
   virtual std::optional<Excerpt> last_replies(uint64_t offset) const = 0;
 };
 

@@ -114,7 +114,7 @@ bool Destination::consider_offer() {
   const Status admitted = [&]() -> Status {
     if (!reserved.ok() || importer_->offer().dry_run()) return reserved.status();
     RETURN_IF_ERROR(create_guests());
-    return importer_->place_shares();
+    return importer_->place_shares(accept);
   }();
   if (at_end(protocol_.state().copy)) return true;
   if (admitted.ok()) {

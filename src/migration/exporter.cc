@@ -36,6 +36,7 @@ Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol
       protocol_(protocol),
       audit_seed_(audit_seed),
       copies_ahead_(options.mode() != api::MigrationOptions::POSTCOPY),
+      compresses_(!options.no_compression()),
       sender_(source.host(), group_, !options.no_sharing()),
       guests_(group_.size()),
       gauge_(options.bandwidth_bits_per_s()),
@@ -51,6 +52,8 @@ bool Exporter::survey_some() {
 
 void Exporter::send_offer() {
   sender_.describe(offer_);
+  offer_.set_wants_bases(compresses_);
+  if (compresses_) sender_.packer().differ().offer_bases(group_, offer_);
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
     vm.sample(source_.now());  // It may have begun to run since the host last looked.
@@ -87,7 +90,8 @@ wire::Growth Exporter::growth(GuestIndex guest) const {
 Status Exporter::accept(const wire::Accept& accept) {
   growth_.emplace(offer_, accept.capacity());
   admitted_at_ = source_.now();
-  return sender_.accept(accept);
+  RETURN_IF_ERROR(sender_.accept(accept));
+  return compresses_ ? sender_.packer().differ().accept(group_, accept) : ok();
 }
 
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
@@ -104,7 +108,9 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
                      now);
   const bool sending = in<SendingMaps, Copying>() && !paused_ && sender_.frames_left() > 0;
   if (sending || in<Probing>()) {
-    gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()),
+    const uint64_t spared =
+        std::min(heartbeat.bytes_spared(), sender_.packer().differ().bytes_spared());
+    gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()) + spared,
                      source_.round_trip(), now);
   }
   if (!sending || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();

@@ -126,6 +126,7 @@ class Exporter {
   const Group& group_ = source_.group();
   const uint64_t audit_seed_;
   const bool copies_ahead_;  // Before the handover.
+  const bool compresses_;    // Or else no size may depend on the contents.
 
   Sender sender_;
   PerGuest<Guest> guests_;

@@ -53,13 +53,14 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
   return explain(out_of_frames());  // Somebody has taken frames since they were counted.
 }
 
-Status Importer::place_shares() {
+Status Importer::place_shares(wire::Accept& accept) {
   audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
   if (!offer().commit_each()) audit_->put_shares_off();
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
     ASSIGN_OR_RETURN(more, receiver_->place_some());
   }
   if (in<Building>()) receiver_->claim_templates();
+  if (in<Building>() && offer().wants_bases()) receiver_->keep_bases(accept);
   return ok();
 }
 
@@ -89,6 +90,7 @@ void Importer::tick(wire::Heartbeat& heartbeat) {
   huge_pages_.set_rate(receive_rate_.per_second());
   hear_lander();
   heartbeat.set_stamps_settled(stamps_.settled());
+  heartbeat.set_bytes_spared(receiver_->bases().bytes_spared());
   heartbeat.set_audit_sweeps(audit_sweeps_);
   // With leave the guests stay, so it must not hold on to frames that a resident could use.
   if (!in<Receiving>() ||
@@ -380,7 +382,9 @@ void Importer::close() {
 }
 
 bool Importer::tidy_some() {
-  // Frames that only aborted guests mapped were never audited, so those must be gone first.
+  // Frames that only aborted guests mapped, or that are only bases, were never audited. So those
+  // must be gone first.
+  if (receiver_->bases().drop_some()) return true;
   if (templates_ == Templates::kToIndex && !host_.dismantling()) {
     templates_ = Templates::kIndexing;
     receiver_->index_templates();
@@ -393,6 +397,7 @@ bool Importer::tidy_some() {
 }
 
 void Importer::free_tables() {
+  while (receiver_->bases().drop_some()) host_.environment().yield();
   for (; receiver_->pins_shares(); host_.environment().yield()) receiver_->unpin_some();
   std::unique_ptr<Receiver> receiver = std::move(receiver_);
   std::unique_ptr<Audit> audit = std::move(audit_);

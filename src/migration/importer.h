@@ -32,7 +32,7 @@ class Importer {
   // been told to, has freed its idle frames: then call it again later.
   Result<bool> admit(wire::Capacity& capacity);
   Reservation& reservation() { return reservation_; }
-  Status place_shares();
+  Status place_shares(wire::Accept& accept);
 
   // These three release the lock.
   Status install(const wire::Map& map);

@@ -41,6 +41,7 @@ class Liveness {
 
   // Some more of a long message has come, behind which the peer's heartbeats wait.
   void read_some(Instant now) { read_at_ = now; }
+  Instant read_at() const { return read_at_; }
 
   void hear(const wire::Heartbeat& heartbeat, Instant now) {
     // A cut is over, and the peer should not have to wait to learn that.

@@ -53,8 +53,12 @@ class Participant : public GuestObserver {
   virtual void hear_lander() {}
   // Does a piece of background work, and returns whether there may be more.
   virtual bool work() = 0;
-  void consume_part();  // Some more of a long message has come by the control lane.
-  void tick();          // Every kTickInterval.
+  void consume_part();
+  Duration silent_for() const { return liveness_.silent_for(now()); }
+  Instant part_came_at() const {
+    return liveness_.read_at();
+  }             // Some more of a long message has come by the control lane.
+  void tick();  // Every kTickInterval.
   // Before each tick until there is a link, since the peer cannot be heard without one.
   void await_link() { liveness_ = Liveness(now()); }
   // Nothing more will be sent or received by this link. DEADLINE_EXCEEDED says that it fell silent.

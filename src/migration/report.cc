@@ -109,6 +109,15 @@ void Report::note_wait(GuestIndex guest, Instant since) {
   if (now - since > longest.until - longest.since) longest = {since, now};
 }
 
+void Report::note_last_replies(GuestIndex guest) {
+  if (!cut_off_with_leave_.contains(guest)) count_wait_with_leave(guest);
+}
+
+void Report::count_wait_with_leave(GuestIndex guest) {
+  if (const auto wait = waits_with_leave_.extract(guest))
+    stalls_.wait(guest, wait.mapped().since, wait.mapped().until);
+}
+
 void Report::follow(GuestIndex guest) {
   const source_loan::State& loan = protocol_.loan(guest);
   if (is<Pausing>(loan)) {
@@ -124,10 +133,7 @@ void Report::follow(GuestIndex guest) {
              !at_end(state_.commit)) {
     heard_.set_recalls(heard_.recalls() + 1);
   }
-  if (is<Recalling, Reconciling, Home, Ahead>(loan)) {
-    if (const auto wait = waits_with_leave_.extract(guest))
-      stalls_.wait(guest, wait.mapped().since, wait.mapped().until);
-  }
+  if (is<Recalling, Reconciling, Home, Ahead>(loan)) count_wait_with_leave(guest);
   if ((at_end(loan) || is<Ahead>(loan)) && !source_.group()[guest]->metadata().quarantined)
     stalls_.settle(guest, source_.now());
 }

@@ -27,6 +27,9 @@ class Report {
   void hear_waits(const wire::Header& header);
   void note(const wire::Capacity& capacity);
   void note_wait(GuestIndex guest, Instant since);
+  // A wait for those counts, unless the hosts had lost each other.
+  void note_last_replies(GuestIndex guest);
+  void note_silence() { cut_off_with_leave_ = given_leave_; }
   // Call it with every effect that names a guest.
   void follow(GuestIndex guest);
   // While the guests' tables still show which pages they share.
@@ -53,6 +56,7 @@ class Report {
   api::Migration::State phase_of_copy() const;
   api::Migration::Obstacle obstacle() const;
   std::string reason_for_waiting() const;
+  void count_wait_with_leave(GuestIndex guest);
   void describe_guests(api::Migration& status) const;
   void describe_stalls(api::Migration& status) const;
   void note(const wire::Tally& tally);
@@ -70,9 +74,10 @@ class Report {
   std::optional<std::string> paused_by_;
   std::optional<Instant> asking_etcd_since_;
   std::set<GuestIndex> away_;
-  std::optional<Instant> leave_stands_since_;    // With a link.
-  std::set<GuestIndex> given_leave_;             // In their latest loans.
-  std::map<GuestIndex, Span> waits_with_leave_;  // The longest, which counts if it comes home.
+  std::optional<Instant> leave_stands_since_;  // With a link.
+  std::set<GuestIndex> given_leave_;           // In their latest loans.
+  std::set<GuestIndex> cut_off_with_leave_;
+  std::map<GuestIndex, Span> waits_with_leave_;  // The longest, which may yet count.
   bool any_silent_ = false;                      // On the destination.
   std::optional<Instant> ended_at_;
 };

@@ -96,7 +96,11 @@ Status Source::handle(Lane, const Message& message) {
   }
   report_.hear_waits(header);
   if (header.has_last_replies()) {
-    note_waits();
+    for (const wire::Excerpts::Guest& each : header.last_replies().guests()) {
+      ASSIGN_OR_RETURN(const GuestIndex guest, group().check(each.guest()));
+      note_wait(guest);
+      report_.note_last_replies(guest);
+    }
     return forwarder_.take_last_replies(header.last_replies());
   }
   if (is<Freeing, Closing, Closed>(copy)) return ok();
@@ -193,6 +197,8 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
   if (stalled()) tell(Stalled{});
   note_waits();
+  if (silent_for() > lease()) report_.note_silence();
+  keep_clients_for_last_replies();
   forwarder_.tick(exporter_.link_bytes_per_s(), exporter_.capped(),
                   static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8,
                   exporter_.sender().frames_left() * kPageBytes);
@@ -232,12 +238,22 @@ void Source::guest_signalled(Vm& vm) {
 }
 
 void Source::note_wait(GuestIndex guest) {
-  if (const std::optional<Instant> since = forwarder_.waiting_since(guest))
+  if (const std::optional<Instant> since = forwarder_.client_waits_since(guest))
     report_.note_wait(guest, *since);
 }
 
 void Source::note_waits() {
   for (const GuestIndex guest : group().indexes()) note_wait(guest);
+}
+
+// A guest's process gives its waiting clients up by itself, in case this agent is dead or cut off.
+void Source::keep_clients_for_last_replies() {
+  const std::optional<Instant> coming_at = forwarder_.last_replies_coming_at();
+  if (!coming_at) return;
+  for (const GuestIndex guest : group().indexes()) {
+    if (!forwarder_.waiting_since(guest) || !group()[guest]->output().redirected()) continue;
+    carry_out(Redirect{guest, *coming_at + kDoubtWait, group()[guest]->output().redirects_until()});
+  }
 }
 
 void Source::hear_of_progress(const wire::Heartbeat& heartbeat) {

@@ -76,6 +76,7 @@ class Source final : public Participant {
   void on_new_link() override {
     link_up_ = protocol_.suspended() || seeks_last_replies();
     exporter_.drop_queued();
+    report_.note_silence();
   }
   bool produce_requests(Message& message) override { return forwarder_.pack(message); }
   Duration longest_grant() const override { return forwarder_.longest_grant(); }
@@ -94,6 +95,7 @@ class Source final : public Participant {
   void mourn_those_at_home();
   bool may_stand_together() const;
   bool takes_turn(GuestIndex guest);
+  void keep_clients_for_last_replies();
   void hand_over_due();
   void send_handover();
 

@@ -62,7 +62,7 @@ def with_slower_growth(text):
 
 
 # These are for measuring, and too large to run in every way.
-LARGE = ("counters", "crowd", "dense", "herd", "packed", "sandboxes", "touching")
+LARGE = ("collected", "counters", "crowd", "dense", "herd", "packed", "sandboxes", "touching")
 USUAL = [path for path in sorted(SCENARIOS.glob("*.toml")) if path.stem not in LARGE]
 
 
@@ -71,7 +71,14 @@ def test_a_large_scenario_commits_at_a_small_scale(name, tmp_path):
     (path := tmp_path / f"{name}.toml").write_text(
         with_room_to_grow((SCENARIOS / f"{name}.toml").read_text()).replace("512GiB", "1024GiB")
     )
-    assert_as_expected(Cli()("bench", path, "--scale", "1/1024"), path)
+    # Differences would send less than the footprint.
+    assert_as_expected(Cli()("bench", path, "--scale", "1/1024", "--compress", "off"), path)
+
+
+def test_guests_that_differ_little_from_their_template_move_in_a_part_of_their_bytes():
+    result = Cli()("bench", SCENARIOS / "collected.toml", "--scale", "1/256")
+    assert result["verified"] and result["problems"] == [] and result["state"] == "committed"
+    assert result["wire_bytes"] < result["footprint_bytes"] * 0.75
 
 
 @pytest.mark.parametrize("scenario", USUAL, ids=lambda path: path.stem)

@@ -91,6 +91,15 @@ def test_content_from_a_file_is_cycled(cluster, tmp_path):
     assert not unlike(pages_of(cluster, "pristine"), image * 11)
 
 
+def test_private_bytes(cluster):
+    apply_herd(cluster, "--paused", count=1, private_fraction=0.25, private_bytes=64)
+    template_frames(cluster)
+    pairs = zip(pages_of(cluster, "web-0"), pages_of(cluster, "pristine"))
+    changes = [len(unlike(page, base)) for page, base in pairs if page != base]
+    assert len(changes) == approx(PAGES / 4, abs=SLACK)
+    assert 56 <= min(changes) and max(changes) <= 64
+
+
 def test_cow_fraction(cluster):
     *_, split = run_writer(cluster, 1000, cow_fraction=0.1)
     assert len(split) == approx(100, rel=0.3)

@@ -35,7 +35,7 @@ void talk(IdleGuest& rig, std::string_view bytes, size_t piece) {
   Connection& client = rig.guest->connection(kFuzzed);
   for (; !bytes.empty() && client.wants_input();
        bytes.remove_prefix(std::min(piece, bytes.size()))) {
-    client.receive(bytes.substr(0, piece));
+    rig.send(bytes.substr(0, piece), kFuzzed);
     while (client.request() != nullptr) {
       rig.run_for(0s);
       const std::string replies = rig.take_output(kFuzzed);

@@ -170,6 +170,25 @@ TEST_F(AcrossTheCommit, UnlessAWriteFollowsIt) {
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
+TEST_F(AcrossTheCommit, AWriterWaitsForAsLongAsItsRepliesAreComingAndTheReportSaysSo) {
+  constexpr size_t kReads = 15;
+  commit_slowly(every(Kind::kCheckpoints));
+  world.network.set_rate(world.network.wire(destination.name(), source.name()), 150e3);
+  Copy& home = copy(vms[0], source);
+  const std::shared_ptr<Socket> socket = home.connect();
+  for (size_t i = 0; i < kReads; ++i) socket->to_guest += "GET 20\n";
+  socket->to_guest += "SETRANGE 1 4096 x\n";  // It changes nothing that the oracle watches.
+  home.ring();
+  const Time asked_at = world.scheduler.now();
+  const auto answered = [&] { return socket->to_client.find("-ERR offset") != std::string::npos; };
+  socket->changed.wait_until([&] { return answered() || socket->closed; }, 10s);
+  const Duration waited = world.scheduler.now() - asked_at;
+  EXPECT_TRUE(answered());
+  EXPECT_GT(waited, kShortestLease + kDoubtWait);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_NEAR(move->ending->stall_ms().max(), to_milliseconds(waited), 100);
+}
+
 TEST_F(AcrossTheCommit, ASourceWithoutAnAgentSendsClientsOnByItself) {
   commit_slowly(nothing);
   source.kill_agent();

@@ -29,6 +29,7 @@ TEST_F(Trap, AFrameIsFreedAndReusedOnTheSourceBeforeItsShareIsSent) {
 }
 
 TEST_F(Trap, AShareArrivesAfterItsFrameOnTheDestinationHasANewLife) {
+  options.set_no_compression(true);  // Or else that frame would be kept as a base.
   world.network.bulk_streams = 2;
   const Names vms = make_guests(1);
   held = bulk_frames;

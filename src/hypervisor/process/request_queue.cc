@@ -70,8 +70,9 @@ void ProcessQueue::publish_replies(ClientQueue& queue) {
   queue.requests.consumed = queue.executed_by_checkpoint;
 }
 
-Status ProcessQueue::take_last_replies(const Excerpt& replies) {
+Status ProcessQueue::take_last_replies(const Excerpt& last) {
   if (queue_->mode != Mode::kLent) return ok();
+  const Excerpt replies{last.offset, fill_in_reads(last.bytes), last.consumed};
   RETURN_IF_ERROR(check_replies(replies));
   write_replies(replies);
   publish_replies(*queue_);
@@ -104,7 +105,9 @@ Excerpt ProcessQueue::replies(uint64_t offset) const {
 
 std::optional<Excerpt> ProcessQueue::last_replies(uint64_t offset) const {
   if (queue_->mode != Mode::kClosed || queue_->executing) return std::nullopt;
-  return replies(offset);
+  Excerpt last = replies(offset);
+  last.bytes = leave_out_reads(last.bytes);
+  return last;
 }
 
 }  // namespace caravan

@@ -22,8 +22,9 @@ class ProcessQueue final : public RequestQueue {
   Excerpt lend() override;
   Excerpt requests(uint64_t offset, size_t most_bytes) const override;
   std::optional<Instant> waiting_since() const override;
+  Duration wait_in_pipeline() const override { return queue_->sent_earlier_ms.load() * 1ms; }
   size_t waiting_bytes() const override { return queue_->waiting_bytes; }
-  Status take_last_replies(const Excerpt& replies) override;
+  Status take_last_replies(const Excerpt& last) override;
 
   void borrow(const Excerpt& replies) override;
   Status take_requests(const Excerpt& requests) override;

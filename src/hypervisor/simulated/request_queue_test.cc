@@ -146,6 +146,50 @@ TEST_F(LentRequests, ACommitAnswersThoseThatWereExecutedAndSendsTheRestOn) {
   EXPECT_EQ(say(""), value('a'));
 }
 
+TEST_F(LentRequests, TheLastRepliesLeaveOutReadsThatCanBeSentOn) {
+  for (int reader = 3; reader < 30; ++reader) say("GET 1\n", reader);
+  say("SET 1 a\nGETRANGE 1 0 0\nSET 1 b\nGET 1\n");
+  say("GET 1\n", 2);
+  forward();
+  say("SET 2 late\n", 2);
+  give_leave();
+  away.vm->take_residence();
+  const Excerpt last = away.queue().last_replies(0).value();
+  EXPECT_LT(last.bytes.size(), kPageBytes);
+  ASSERT_TRUE(home.queue().take_last_replies(last).ok());
+  EXPECT_EQ(say(""), kOk + value('a') + kOk);
+  EXPECT_EQ(say("", 2), "");
+  home.vm->output().redirect_now();
+  EXPECT_EQ(say(""), kMoved);
+  EXPECT_EQ(say("", 2), kMoved + kMoved);
+  EXPECT_EQ(say("", 3), kMoved);
+}
+
+TEST_F(LentRequests, APipelineOfSmallReadsCrossesInOneRoundTrip) {
+  std::string reads;
+  for (int i = 0; i < 500; ++i) reads += "GETRANGE 1 0 0\n";
+  say(reads);
+  forward();
+  checkpoint();
+  EXPECT_EQ(say("").size(), 500 * value(0).size());
+}
+
+TEST_F(LentRequests, AWaitCountsFromWhenThePipelineCame) {
+  std::string reads;
+  for (int i = 0; i < 100; ++i) reads += "GET 1\n";
+  const Instant sent_at = time;
+  say(reads);
+  for (int round = 0; round < 3; ++round) {
+    time += 100ms;
+    forward();
+    checkpoint();
+    say("");
+  }
+  const Instant since = home.queue().waiting_since().value();
+  EXPECT_GT(since, sent_at + 100ms);
+  EXPECT_LT(since - home.queue().wait_in_pipeline(), sent_at + 2ms);
+}
+
 TEST_F(LentRequests, WithoutTheLastRepliesOnlyTheConnectionsThatWaitAreClosed) {
   say("SET 1 a\n");
   forward();

@@ -82,21 +82,27 @@ Status Borrower::take_requests(const wire::Excerpts& requests) {
 }
 
 void Borrower::send_last_replies() {
-  wire::Excerpts last;
+  const Instant now = destination_.now();
+  while (!last_replies_.empty() && now - last_replies_.front().first > kLeaseWait + kDoubtWait)
+    last_replies_.pop_front();
+  // The shortest go first, and in messages of their own, so that no guest waits for a busier one.
+  std::multimap<size_t, wire::Excerpts> by_size;
   std::erase_if(kept_, [&](const auto& entry) {
     const auto& [guest, loan] = entry;
     std::optional<Excerpt> replies =
         group_[guest]->lending()->queue().last_replies(guests_[guest].replied_at_acknowledgement);
     if (!replies) return false;
-    add_excerpt(last, guest, loan, *std::move(replies));
+    const size_t bytes = replies->bytes.size();
+    auto message = bytes <= kPageBytes ? by_size.find(0) : by_size.end();
+    if (message == by_size.end())
+      message = by_size.emplace(bytes <= kPageBytes ? 0 : bytes, wire::Excerpts());
+    add_excerpt(message->second, guest, loan, *std::move(replies));
     return true;
   });
-  const Instant now = destination_.now();
-  while (!last_replies_.empty() && now - last_replies_.front().first > kLeaseWait + kDoubtWait)
-    last_replies_.pop_front();
-  if (last.guests().empty()) return;
-  *destination_.send().mutable_last_replies() = last;
-  last_replies_.emplace_back(now, std::move(last));
+  for (auto& [bytes, last] : by_size) {
+    *destination_.send().mutable_last_replies() = last;
+    last_replies_.emplace_back(now, std::move(last));
+  }
 }
 
 std::vector<wire::Excerpts> Borrower::recent_last_replies() const {
@@ -156,6 +162,10 @@ bool Borrower::pack(Message& message) {
   if (padding_left_ > 0) message.can_gather = false;
   idle_ = !packed || message.can_gather;
   has_idled_ |= idle_;
+  // A lone guest's clients send nothing more until they have these, so a pause would gather
+  // nothing.
+  const auto& checkpoints = message.header.checkpoints().checkpoints();
+  if (checkpoints.size() == 1 && checkpoints[0].has_replies()) message.can_gather = false;
   return packed;
 }
 

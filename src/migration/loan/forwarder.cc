@@ -3,15 +3,13 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "migration/loan/patience.h"
 
 namespace caravan {
 namespace {
 
 using namespace protocol;
 using namespace protocol::source_loan;
-
-// P4's second, less the time for which the source waits after a lease, and as much again to spare.
-constexpr Duration kLongestWaitNearby = 1s - 2 * kLeaseSlack;
 
 // Leases and fetched pages take the same lane.
 constexpr int64_t kMostMessageBytes = 32 * kKiB;
@@ -30,6 +28,7 @@ void Forwarder::lend(GuestIndex guest, wire::Handover::Guest& handover) {
   if (!handover.on_loan() || group_[guest]->paused()) return;
   state.loan = handover.loan();
   state.lent_at = source_.now();
+  state.last_resort = clients_outrun_link_;
   *handover.mutable_replies() = to_wire(group_[guest]->lending()->queue().lend());
   guest_signalled(guest);
 }
@@ -50,8 +49,6 @@ void Forwarder::on_new_link() {
 // Nearby, one guest's wait must end before it has used up the others' leases.
 void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s,
                      uint64_t bytes_to_copy) {
-  const Instant limit = source_.now() - (source_.may_be_nearby() ? kLongestWaitNearby - kLapseGrace
-                                                                 : 2 * kLongestLease);
   size_t waiting_bytes = 0;
   for (const GuestIndex guest : group_.indexes()) {
     if (waiting_since(guest)) waiting_bytes += group_[guest]->lending()->queue().waiting_bytes();
@@ -69,13 +66,18 @@ void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_pe
       !capped && source_.may_be_nearby() && static_cast<double>(waiting_bytes) > hopeless_bytes;
   for (const GuestIndex guest : group_.indexes()) {
     const Instant since = waiting_since(guest).value_or(kNever);
-    const bool doomed = hopeless && since < source_.now() - 2 * kTickInterval;
+    const bool doomed =
+        hopeless && !guests_[guest].last_resort && since < source_.now() - 2 * kTickInterval;
     const bool swamped = doomed || (backed_up && since < source_.now() - kSwampedAfter);
     // One such end may be due to a pause of either host, but a hopeless loan is not tried again.
     guests_[guest].was_swamped |= doomed;
     if (std::exchange(guests_[guest].swamped, swamped) && !is_away(guest))
       clients_outrun_link_ |= std::exchange(guests_[guest].was_swamped, true);
-    if (doomed || since < limit) source_.tell(Overdue{guest});
+    if (since == kNever) continue;
+    const Instant overdue_at = source_.may_be_nearby()
+                                   ? patience_ends_at(guest, since) - kLapseGrace
+                                   : since + kLongestWait;
+    if (doomed || overdue_at < source_.now()) source_.tell(Overdue{guest});
   }
   if (!line_.empty()) source_.wake(Duty::kSendControl);
 }
@@ -102,6 +104,7 @@ int64_t Forwarder::pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& re
     return 0;
   Excerpt excerpt = group_[guest]->lending()->queue().requests(state.sent, most_bytes);
   const int64_t bytes = std::ssize(excerpt.bytes);
+  if (state.replies_told != excerpt.consumed) state.answered_at = source_.now();
   if (std::exchange(state.replies_told, excerpt.consumed) == excerpt.consumed && bytes == 0)
     return 0;
   state.sent = excerpt.end();
@@ -113,6 +116,7 @@ int64_t Forwarder::pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& re
 // Only a guest with leave can have been taken over. Any other may yet run here, on a copy that
 // lacks what these replies acknowledge.
 Status Forwarder::take_last_replies(const wire::Excerpts& replies) {
+  last_replies_came_at_ = source_.now();
   for (const wire::Excerpts::Guest& each : replies.guests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(each.guest()));
     if (!is_away(guest) || each.loan() != guests_[guest].loan) continue;
@@ -129,10 +133,16 @@ Status Forwarder::take_last_replies(const wire::Excerpts& replies) {
 
 // They go ahead of the word, unless that was read in etcd, or a request was just being executed.
 bool Forwarder::awaits_last_replies() const {
-  if (source_.now() >= protocol_.state().facts.lease_end + kDoubtWait) return false;
+  const Instant since = last_replies_coming_at().value_or(protocol_.state().facts.lease_end);
+  if (source_.now() >= since + kDoubtWait) return false;
   return std::ranges::any_of(source_.terms().all_guests(), [&](GuestIndex guest) {
     return is<Gone>(protocol_.loan(guest)) && waiting_since(guest).has_value();
   });
+}
+
+std::optional<Instant> Forwarder::last_replies_coming_at() const {
+  const Instant at = std::max(last_replies_came_at_, source_.part_came_at());
+  return at > protocol_.state().facts.lease_end ? std::optional(at) : std::nullopt;
 }
 
 bool Forwarder::is_away(GuestIndex guest) const {
@@ -147,6 +157,17 @@ std::optional<Instant> Forwarder::waiting_since(GuestIndex guest) const {
   return since ? std::optional(std::max(*since, guests_[guest].lent_at)) : std::nullopt;
 }
 
+std::optional<Instant> Forwarder::client_waits_since(GuestIndex guest) const {
+  const std::optional<Instant> since = waiting_since(guest);
+  if (!since) return std::nullopt;
+  return std::max(*since - group_[guest]->lending()->queue().wait_in_pipeline(),
+                  guests_[guest].lent_at);
+}
+
+Instant Forwarder::patience_ends_at(GuestIndex guest, Instant since) const {
+  return end_of_patience({since, guests_[guest].answered_at, guests_[guest].last_resort});
+}
+
 // Of the loans that can be ended.
 Duration Forwarder::longest_grant() const {
   if (!source_.may_be_nearby()) return kLongestLease;
@@ -155,7 +176,7 @@ Duration Forwarder::longest_grant() const {
     const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
     if (lent == nullptr || lent->has_leave) continue;
     if (const std::optional<Instant> since = waiting_since(guest))
-      longest = std::min(longest, *since + kLongestWaitNearby - source_.now());
+      longest = std::min(longest, patience_ends_at(guest, *since) - source_.now());
   }
   return longest;
 }

@@ -28,9 +28,13 @@ class Forwarder {
 
   Status take_last_replies(const wire::Excerpts& replies);
   bool awaits_last_replies() const;  // Of a guest that has moved, and whose clients still wait.
+  // When the destination was last sending those, or may have been, if that is after the lease.
+  std::optional<Instant> last_replies_coming_at() const;
 
   // Since when the oldest request has waited on this loan, if any does.
   std::optional<Instant> waiting_since(GuestIndex guest) const;
+  // The same as its client sees it, who may have sent it behind others.
+  std::optional<Instant> client_waits_since(GuestIndex guest) const;
   // A guest comes home only when the last lease is over, so none may outlast its clients' patience.
   Duration longest_grant() const;
   // Loans have ended while requests waited for more than the link carries. Another would too.
@@ -42,12 +46,15 @@ class Forwarder {
     Instant lent_at{};
     uint64_t sent = 0;          // Of its requests.
     uint64_t replies_told = 0;  // The destination knows that its clients have had these.
+    Instant answered_at{};      // When they last had one.
+    bool last_resort = false;   // As in LentWait.
     bool swamped = false;       // At the last tick.
     bool was_swamped = false;   // As an earlier loan ended.
     bool in_line = false;
   };
 
   bool is_away(GuestIndex guest) const;
+  Instant patience_ends_at(GuestIndex guest, Instant since) const;
   // Returns how many bytes of requests that has added.
   int64_t pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& requests);
 
@@ -56,6 +63,7 @@ class Forwarder {
   const Group& group_ = source_.group();
   PerGuest<Guest> guests_;
   std::deque<GuestIndex> line_;
+  Instant last_replies_came_at_{};
   bool clients_outrun_link_ = false;
 };
 

@@ -70,6 +70,7 @@ bool Packer::pack(Selection& selection, Message& message) {
     pages.copy_to(message.payload.pages(shares.size(), pages.size()));
     copy_from(undone, shares.size() + pages.size());
   });
+  differ_.shrink(frames, message.payload);
   return !pages.failed();
 }
 

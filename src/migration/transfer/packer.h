@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "hypervisor/hypervisor.h"
 #include "migration/transfer/group.h"
+#include "migration/transfer/lineage.h"
 #include "migration/transfer/message.h"
 #include "migration/transfer/number_run.h"
 #include "migration/transfer/share_map.h"
@@ -51,6 +52,7 @@ class Packer {
   size_t queued() const;
   void clear();
 
+  Differ& differ() { return differ_; }
   uint64_t shares_packed() const { return shares_packed_; }
 
  private:
@@ -61,6 +63,7 @@ class Packer {
   Environment& environment_;
   const Group& group_;
   const ShareMap& shares_;
+  Differ differ_{store_, shares_};
   std::atomic<uint64_t> shares_packed_ = 0;
 
   mutable Mutex mutex_;  // No other lock is taken while it is held.

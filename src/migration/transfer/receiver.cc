@@ -10,10 +10,6 @@
 namespace caravan {
 namespace {
 
-TemplateIdentity identity_of(const wire::Offer::Template& offered) {
-  return {offered.name(), offered.digest(), offered.pages()};
-}
-
 // Frames that the index cannot name would never be shared with their template's others again.
 Status check_room_for_templates(const wire::Offer& offer, FrameStore& store) {
   const FramesLocked locked(store);
@@ -248,7 +244,8 @@ bool Receiver::has_own_frame(GuestIndex guest, PageNumber page) const {
   const FramesLocked locked(store_);
   const FrameId frame = group_[guest]->memory().identify(page);
   return frame != kPrivatePage && store_.references(frame) == 1 &&
-         !store_.templates().origin(frame);
+         !store_.templates().origin(frame) &&
+         !(bases_.keeps_shares() && store_.templates().origin_or_claim(frame));
 }
 
 // Of pages that have found no frames. Growth is to blame if any of them is still shared.
@@ -364,6 +361,14 @@ FrameId Receiver::claim(ShareId share) {
 }
 
 Status Receiver::land(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages) {
+  if (frames.differences().empty()) return land_whole(frames, payload, huge_pages);
+  Payload whole;
+  RETURN_IF_ERROR(bases_.restore(frames, payload, whole));
+  return land_whole(frames, whole, huge_pages);
+}
+
+Status Receiver::land_whole(const wire::Frames& frames, const Payload& payload,
+                            HugePages* huge_pages) {
   size_t count = frames.shares_size() + frames.undone_size();
   for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
   if (payload.size() != count * kPageBytes) return protocol_error("frames without their bytes");
@@ -462,6 +467,12 @@ void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_pag
 void Receiver::claim_templates() {
   each_template_frame([this](TemplateIndex::Origin origin, FrameId frame)
                           REQUIRES(frames_lock) { store_.templates().claim(origin, frame); });
+}
+
+void Receiver::keep_bases(wire::Accept& accept) {
+  const auto frames = [this](ShareId share)
+                          REQUIRES(frames_lock) -> FrameIdentity& { return shares_[share]; };
+  bases_.keep(offer_, host_.environment(), frames, accept);
 }
 
 void Receiver::index_templates() {

@@ -14,6 +14,7 @@
 #include "hypervisor/memory/huge_pages.h"
 #include "migration/transfer/group.h"
 #include "migration/transfer/layout.h"
+#include "migration/transfer/lineage.h"
 #include "migration/transfer/message.h"
 
 namespace caravan {
@@ -51,6 +52,9 @@ class Receiver {
   Result<bool> place_some();
   // Then this notes which of those frames are said to be a template's. It yields.
   void claim_templates();
+  // And this lets the source send differences, until the bases are dropped. It yields.
+  void keep_bases(wire::Accept& accept);
+  Bases& bases() { return bases_; }
   // Shares are pinned until the tables hold them. This drops a slice of those pins.
   void unpin_some() { pins_.drop(kSliceEntries); }
   bool pins_shares() const { return pins_.size() > 0; }
@@ -118,6 +122,7 @@ class Receiver {
     std::span<const std::byte> bytes;
   };
 
+  Status land_whole(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages);
   Guest& state_of(GuestIndex guest) { return guests_.at(raw(guest)); }
   uint32_t count_breaks();
   Status check(ShareId share) const REQUIRES(frames_lock);
@@ -145,6 +150,7 @@ class Receiver {
   Bitmap to_place_;
   std::optional<ShareLayout> layout_;  // If the order of the frames matters.
   Pins pins_{store_};
+  Bases bases_{store_};
   // Held to make pages present, and from finding a running guest's page absent to replacing it.
   Mutex presence_;
   std::deque<Guest> guests_;

@@ -71,9 +71,25 @@ void Sender::describe(wire::Offer& offer) const {
 
 Status Sender::accept(const wire::Accept& accept) {
   Result<Bitmap> unsent;
-  host_.environment().concurrently([&] { unsent = shares_to_send(accept); });
+  const size_t templates = [&] {
+    const FramesLocked locked(store_);
+    return shares_.templates().size();
+  }();
+  host_.environment().concurrently([&] {
+    for (int i = 0; i < accept.bases_size() && std::cmp_less(i, templates); ++i) {
+      if (accept.bases(i) == wire::Accept::WITH_THE_REST) shares_.enrol_rest(i);
+    }
+    unsent = shares_to_send(accept);
+  });
   ASSIGN_OR_RETURN(unsent_shares_, std::move(unsent));
+  accepted_ = true;
   return ok();
+}
+
+void Sender::settle_up_to(uint32_t stamp) {
+  stamps_.settle_up_to(stamp);
+  if (accepted_ && unsent_shares_.empty() && stamps_.settled() >= last_stamp_of_shares_)
+    packer_->differ().note_that_all_shares_have_landed();
 }
 
 Result<Bitmap> Sender::shares_to_send(const wire::Accept& accept) const {
@@ -249,8 +265,10 @@ void Sender::Batch::add(GuestIndex guest, NumberRun pages) {
 }
 
 void Sender::Batch::stamp() {
-  for (const auto& selection : selections_)
+  for (const auto& selection : selections_) {
     selection->stamp = sender_.stamps_.stamp({.frames = selection});
+    if (!selection->shares.empty()) sender_.last_stamp_of_shares_ = selection->stamp;
+  }
 }
 
 bool Sender::Batch::pack(Message& message) {

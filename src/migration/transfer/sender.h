@@ -93,7 +93,7 @@ class Sender {
   // What was lost with the last link counts as unsent again.
   void resume(const wire::Resumed& resumed);
   uint32_t stamps_settled() const { return stamps_.settled(); }
-  void settle_up_to(uint32_t stamp) { stamps_.settle_up_to(stamp); }
+  void settle_up_to(uint32_t stamp);
 
   const Backlog& backlog(GuestIndex guest) const { return backlogs_[guest]; }
   void seek(GuestIndex guest, PageNumber page);
@@ -138,6 +138,8 @@ class Sender {
   ShareMap shares_;
   Bitmap unsent_shares_;
   uint32_t share_cursor_ = 0;
+  uint32_t last_stamp_of_shares_ = 0;
+  bool accepted_ = false;
   PerGuest<Backlog> backlogs_;
   PerGuest<std::vector<PageNumber>> distrusted_;
   // Pages of the backlogs that were distrusted while they mapped a share or the zero frame.

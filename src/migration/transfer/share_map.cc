@@ -37,13 +37,30 @@ ShareId ShareMap::enrol(FrameId frame, LastRange& last) {
   if (store_.references(frame) == 1 && !store_.templates().origin_or_claim(frame)) return kPrivate;
 
   const ShareId share = number(frame, last);
-  const FrameIdentity identity = store_.identity(frame);
-  std::vector<FrameIdentity>& slice = shares_[raw(share) / kSliceEntries];
-  slice.resize(kSliceEntries);
-  slice[raw(share) % kSliceEntries] = identity;
-  numbers_.store(frame, uint64_t{identity.generation} << 32 | (raw(share) + 1));
+  set_frame(share, frame);
+  numbers_.store(frame, uint64_t{store_.identity(frame).generation} << 32 | (raw(share) + 1));
   ++count_;
   return share;
+}
+
+void ShareMap::enrol_rest(size_t template_index) {
+  for (uint32_t page = 0;;) {
+    const FramesLocked locked(store_);
+    const wire::Offer::Template& range = templates_[template_index];
+    const TemplateIndex::Entry* const entry = store_.templates().find(identity_of(range));
+    if (entry == nullptr || page == range.pages()) return;
+    for (const uint32_t end = std::min(page + kEntriesPerHold, range.pages()); page < end; ++page) {
+      const FrameId frame = entry->frames[PageNumber{page}];
+      if (frame != kZeroFrame && !get_bit(range.mapped(), page))
+        set_frame(ShareId{range.first_share() + page}, frame);
+    }
+  }
+}
+
+void ShareMap::set_frame(ShareId share, FrameId frame) {
+  std::vector<FrameIdentity>& slice = shares_[raw(share) / kSliceEntries];
+  slice.resize(kSliceEntries);
+  slice[raw(share) % kSliceEntries] = store_.identity(frame);
 }
 
 ShareId ShareMap::number(FrameId frame, LastRange& last) {

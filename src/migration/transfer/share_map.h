@@ -11,6 +11,10 @@
 
 namespace caravan {
 
+inline TemplateIdentity identity_of(const wire::Offer::Template& offered) {
+  return {offered.name(), offered.digest(), offered.pages()};
+}
+
 // The source's one table of the shared frames of a whole group. It goes by identity, never by
 // contents.
 //
@@ -28,6 +32,9 @@ class ShareMap {
   // The share that each page of a range belongs to, which may be new. Thread-safe.
   void enrol(const GuestMemory& memory, PageNumber first, std::span<ShareId> shares)
       EXCLUDES(frames_lock);
+
+  // Makes shares of the pages of one of `templates` that no guest maps. Thread-safe.
+  void enrol_rest(size_t template_index) EXCLUDES(frames_lock);
 
   // It takes no lock, and its answer holds for as long as the caller has frames_lock.
   std::optional<ShareId> find(FrameId frame) const {
@@ -62,6 +69,7 @@ class ShareMap {
   };
 
   ShareId enrol(FrameId frame, LastRange& last) REQUIRES(frames_lock);
+  void set_frame(ShareId share, FrameId frame) REQUIRES(frames_lock);
   ShareId number(FrameId frame, LastRange& last) REQUIRES(frames_lock);
   uint32_t take_numbers(uint32_t count) REQUIRES(frames_lock);
   wire::Offer::Template& range_for(TemplateIndex::Origin origin) REQUIRES(frames_lock);

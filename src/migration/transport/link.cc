@@ -19,6 +19,9 @@ constexpr Duration kLinger = 1ms;
 
 constexpr Duration kRecheck = 10ms;
 
+// Well under what one stream can do, so that using all of it leads to another.
+constexpr double kStreamBytesPerS = 150e6;
+
 }  // namespace
 
 Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction, size_t most) {
@@ -177,9 +180,11 @@ Status Link::send(const Pump& pump) {
           last_sent + QueueGauge::kProbeInterval * 9 / 10;  // Heartbeats come a little early too.
     }
 
-    // While the link waits for us, compressing would only make it wait longer.
+    // While the link waits for us, compressing would only make it wait longer. But even one stream
+    // compresses faster than a slow link sends, so there a message sent whole never pays.
+    const bool slow_link = message.header.has_frames() && sending_bytes_per_s_ < kStreamBytesPerS;
     const bool compress = compress_ && bulk && !message.header.has_padding() &&
-                          (opening == Opening::kLinkBusy || outflow.backed_up());
+                          (slow_link || opening == Opening::kLinkBusy || outflow.backed_up());
     RETURN_IF_ERROR(transmit(pump, message, compress ? &compressor : nullptr));
     if (message.can_gather) std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
   }
@@ -239,8 +244,6 @@ Link::Opening Link::wait_for_opening(const Pump& pump) {
 }
 
 void Link::choose_width(const Pump& first) {
-  // Well under what one stream can do, so that using all of it leads to another.
-  constexpr double kStreamBytesPerS = 150e6;
   constexpr double kStreamWindowBytes = 1e6;
 
   const Instant now = Clock::now();

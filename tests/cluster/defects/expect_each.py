@@ -18,8 +18,6 @@ INTERPRETERS = {".py": [sys.executable, "-B"], ".sh": ["bash"]}
 TIMED = {
     "many-migrations-at-once-lose-their-links",
     "memory-in-gaps-returns-slowly",
-    "pipeline-is-cut-off-after-one-byte-of-its-reply",
-    "readers-close-a-writer-at-the-commit",
 }
 
 

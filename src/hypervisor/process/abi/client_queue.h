@@ -35,8 +35,28 @@ struct Ring {
   std::array<char, kBytes> bytes;
 };
 
-// A guest's RequestQueue (hypervisor/request_queue.h). It starts as zeros. Tickets rise,
-// and a reply bears its request's.
+// What a request and its reply are known by. Tickets rise. One that is not described
+// says nothing more: 0.2.0 gives offsets, and an Ethernet frame has 0.
+struct Ticket {
+  static constexpr uint64_t kLeftOut = 1;  // In a reply's: its bytes have not come.
+  static constexpr uint64_t kWrites = 2;
+  static constexpr uint64_t kConnection = 0xfffc;  // Several connections may have the same.
+  static constexpr uint64_t kDescribed = uint64_t{1} << 63;
+
+  static uint64_t of(uint64_t offset, uint64_t connection, bool writes) {
+    return kDescribed | offset << 16 | (connection << 2 & kConnection) | (writes ? kWrites : 0);
+  }
+};
+
+// After a move, a read can be sent on like any request that was not executed, unless its connection
+// has gone on to write. So its reply need not cross the link ahead of those that writers wait for.
+// This takes a run of records, and leaves out the bytes of such replies.
+std::string leave_out_reads(std::string_view replies);
+// Gives those records their sizes back. It stops once it has more than a Ring holds.
+std::string fill_in_reads(std::string_view replies);
+
+// A guest's RequestQueue (hypervisor/request_queue.h). It starts as zeros. A reply
+// bears its request's Ticket.
 struct ClientQueue {
   // Only the agent changes it.
   enum class Mode : uint32_t {
@@ -51,6 +71,8 @@ struct ClientQueue {
   std::atomic<uint32_t> waiting_bytes;
   // The guest sets it before it reads `mode`, and clears it once the reply is written.
   std::atomic<bool> executing;
+  // For how long before `waiting_since` a request had waited in its pipeline. 0.2.0 leaves it 0.
+  std::atomic<uint32_t> sent_earlier_ms;
   // While it is lent: since when the oldest request has waited, in it or for a place in it.
   std::atomic<Instant> waiting_since;
   // What `requests.consumed` and `replies.written` come to with the checkpoint in the RedoLog.
@@ -59,5 +81,7 @@ struct ClientQueue {
   Ring requests;
   Ring replies;
 };
+
+static_assert(offsetof(ClientQueue, waiting_since) == 16, "running guests keep their layout");
 
 }  // namespace caravan

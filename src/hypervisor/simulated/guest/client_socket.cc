@@ -13,7 +13,6 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <climits>
 #include <cstring>
 
 #include "base/units.h"
@@ -23,6 +22,8 @@ namespace caravan {
 namespace {
 
 constexpr size_t kReadBytes = 16 * kKiB;
+// A full socket costs every writer time, so the usual pipeline must fit with room to spare.
+constexpr int kRoomBytes = kMiB;
 // So much leaves a client at once. More may have to wait for our acknowledgements.
 constexpr size_t kFirstFlightBytes = 8 * kKiB;
 
@@ -41,15 +42,10 @@ tcp_info info_of(const Fd& socket) {
 
 void ClientSocket::stamp_arrivals(const Fd& socket) {
   set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  // While nobody reads, the kernel puts off the acknowledgement that lets a pipeline's tail in,
-  // which would then seem later than it is. It puts off none below the low-water mark. Raising that
-  // mark also enlarges the buffer, which is undone.
-  int buffer = 0;
-  socklen_t size = sizeof(buffer);
-  ::getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &buffer, &size);
-  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, INT_MAX);
-  set_option(socket, SOL_SOCKET, SO_RCVBUF, buffer / 2);
-  set_option(socket, SOL_SOCKET, SO_BUF_LOCK, 0);
+  // The low-water mark makes the kernel keep room for that much, whatever its limit on SO_RCVBUF.
+  // And below the mark it puts off no acknowledgement, which would make a pipeline's tail seem
+  // later than it is.
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, kRoomBytes);
 }
 
 ClientSocket::ClientSocket(Fd socket, Connection& connection)
@@ -93,11 +89,13 @@ void ClientSocket::receive(Instant now) {
     connection_.hang_up({}, last_arrival());
     connection_.end_input();
   }
-  if (bytes > 0) connection_.receive({buffer.data(), bytes});
-  if (jam_) {
-    jam_->unread -= bytes;
-    jam_->drawn = true;
+  if (bytes > 0) {
+    const bool waited = std::exchange(left_unread_, bytes == wanted);
+    if (!waited) emptied_at_ = now;
+    connection_.receive({buffer.data(), bytes},
+                        waited ? std::max(by_our_clock(stamp_), emptied_at_) : kNever);
   }
+  if (jam_) jam_->unread -= bytes;
 }
 
 void ClientSocket::look_for_receipts(Instant now) {
@@ -115,8 +113,7 @@ bool ClientSocket::send() {
   while (writable_ && !connection_.output().empty()) {
     const std::string_view output = connection_.output();
     Probe probe{};
-    if (jam_)
-      probe = {sent_, received_ + count(SIOCINQ), hung_up_ ? jam_->looked_at : Clock::now()};
+    if (jam_) probe = {sent_, received_ + count(SIOCINQ), Clock::now()};
     const ssize_t bytes = ::send(socket_.get(), output.data(), output.size(), 0);
     if (bytes < 0 && errno != EAGAIN) break_off();
     writable_ = bytes > 0;
@@ -130,15 +127,18 @@ bool ClientSocket::send() {
 
 void ClientSocket::look(Instant now) {
   if (connection_.hung_up() || connection_.input_ended()) return jam_.reset();
-  if (jam_ && !jam_is_over(now)) return;
-  jam_.reset();
+  if (jam_ && !hung_up_ && !jam_is_over(now)) return;
+  // Others have written on the understanding that it had not hung up by the last look.
+  const Instant looked_at = jam_ ? jam_->looked_at : Instant{};
+  const bool was_full = std::exchange(jam_, std::nullopt).has_value();
   const size_t unread = hung_up_ || is_full() ? count(SIOCINQ) : 0;
-  if (hung_up_ || unread > 0) doubt_arrival(received_ + unread - received_when_idle_);
+  const bool long_tail = was_full || received_ + unread - received_when_idle_ > kFirstFlightBytes;
+  if (long_tail && (hung_up_ || unread > 0)) doubt_arrival();
   if (connection_.is_idle()) received_when_idle_ = received_;
   if (hung_up_) {
     std::string rest(unread, '\0');
     if (unread > 0) rest.resize(std::max<ssize_t>(read(rest.data(), unread, MSG_PEEK), 0));
-    connection_.hang_up(rest, last_arrival());
+    connection_.hang_up(rest, std::max(last_arrival(), looked_at));
   } else if (unread > 0) {
     read(nullptr, unread, MSG_PEEK | MSG_TRUNC);
     jam_ = Jam{unread, sent_ - count(SIOCOUTQ), is_deaf(), now};
@@ -149,7 +149,7 @@ void ClientSocket::look(Instant now) {
 }
 
 bool ClientSocket::jam_is_over(Instant now) {
-  if (!hung_up_) jam_->looked_at = now;
+  jam_->looked_at = now;
   const size_t queued = count(SIOCOUTQ);
   jam_->acknowledged = sent_ - queued;
   jam_->deaf = queued > 0 && is_deaf();
@@ -164,15 +164,13 @@ bool ClientSocket::jam_is_over(Instant now) {
   connection_.back_up(proved ? proved->open_at : Instant{}, queued > 0);
   if (proved) {
     jam_->unread = proved->arrived - received_;
-    if (hung_up_ ? jam_->unread == count(SIOCINQ) : !is_full()) return true;
+    if (!is_full()) return true;
   }
-  if (!jam_->drawn) return hung_up_ && jam_->unread == count(SIOCINQ);
   // Those bytes held no request, so there is nothing for the client to acknowledge.
   return jam_->unread == 0 && queued == 0 && connection_.is_idle();
 }
 
-void ClientSocket::doubt_arrival(size_t fresh_bytes) {
-  if (fresh_bytes <= kFirstFlightBytes) return;
+void ClientSocket::doubt_arrival() {
   look_for_confirmation();
   connection_.presume();
   sent_at_doubt_ = sent_;

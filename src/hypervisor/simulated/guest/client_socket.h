@@ -34,6 +34,7 @@ class ClientSocket {
   bool awaits_receipt() const {
     return (jam_ && !jam_->deaf && jam_->acknowledged < sent_) || connection_.awaits_confirmation();
   }
+  bool is_at_rest() const { return connection_.is_at_rest() && !can_receive() && !finished(); }
   bool finished() const { return connection_.finished(); }
 
  private:
@@ -50,13 +51,12 @@ class ClientSocket {
     uint64_t acknowledged;  // Of our own bytes.
     bool deaf;              // The client's socket is full too, so a close would be a reset.
     Instant looked_at;      // For the last time before the end of its input came.
-    bool drawn = false;     // It has been read since, so what arrives may have been sent long ago.
     std::deque<Probe> probes;
   };
 
   void look(Instant now);
   bool jam_is_over(Instant now);
-  void doubt_arrival(size_t fresh_bytes);
+  void doubt_arrival();
   void look_for_confirmation();
   Instant last_arrival() const;
   ssize_t read(char* buffer, size_t bytes, int flags);
@@ -69,7 +69,9 @@ class ClientSocket {
   Connection& connection_;
   bool readable_ = true;
   bool writable_ = true;
-  bool hung_up_ = false;  // The end of its input is somewhere in the socket.
+  bool hung_up_ = false;      // The end of its input is somewhere in the socket.
+  bool left_unread_ = false;  // By the last read.
+  Instant emptied_at_{};      // What is unread has come since, whatever the wall clock says.
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
   uint64_t received_when_idle_ = 0;

@@ -226,8 +226,11 @@ ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
 }
 
 std::string to_bytes(const Request& request) {
-  std::string bytes = fmt::format("*{}\r\n", request.words.size());
-  for (const std::string& word : request.words) bytes += bulk(word).bytes;
+  std::string bytes = "*" + std::to_string(request.words.size()) + "\r\n";
+  for (const std::string& word : request.words) {
+    bytes.append("$").append(std::to_string(word.size())).append("\r\n");
+    bytes.append(word).append("\r\n");
+  }
   return bytes;
 }
 
@@ -237,10 +240,20 @@ std::optional<uint32_t> page_written_by(const Request& request) {
   return page && *page < kClientPages ? page : std::nullopt;
 }
 
-char first_byte_of_reply(const Request& write) {
-  if (answer_without_guest(write, {})) return '-';
-  if (command_of(write)->run == set) return kOk[0];
-  return offset_of_range(write.words) ? ':' : '-';
+std::string start_of_reply(const Request& write) {
+  if (answer_without_guest(write, {})) return "-ERR ";
+  if (command_of(write)->run == set) return "+OK\r";
+  return offset_of_range(write.words) ? fmt::format(":{}\r", kLength) : "-ERR ";
+}
+
+size_t bytes_read_by(const Request& request) {
+  const Command* const command = command_of(request);
+  if (command == nullptr || command->key_access != "readonly") return 0;
+  if (command->run != get_range || !command->takes(request.words)) return kPageBytes;
+  const std::optional<uint32_t> first = parse_number<uint32_t>(request.words[2]);
+  const std::optional<uint32_t> last = parse_number<uint32_t>(request.words[3]);
+  if (!first || !last) return kPageBytes;
+  return std::clamp<int64_t>(int64_t{*last} - *first + 1, 0, kLength);
 }
 
 bool has_key(const Request& request) {

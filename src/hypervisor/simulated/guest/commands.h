@@ -34,8 +34,10 @@ std::string to_bytes(const Request& request);
 
 // The client page that it would write to, if any.
 std::optional<uint32_t> page_written_by(const Request& request);
-// How `execute` will begin its reply to such a request.
-char first_byte_of_reply(const Request& write);
+// How `execute` will begin its reply to such a request. That is never all of it.
+std::string start_of_reply(const Request& write);
+// The most bytes of a page that its reply will have.
+size_t bytes_read_by(const Request& request);
 
 bool has_key(const Request& request);
 

@@ -11,8 +11,9 @@ constexpr size_t kMaxBatchBytes = 64 * kKiB;
 
 }  // namespace
 
-void Connection::receive(std::string_view bytes) {
+void Connection::receive(std::string_view bytes, Instant arrived_at) {
   if (input_ended_) return;
+  if (!request_) arrived_at_ = arrived_at;
   input_ += bytes;
   if (!request_) parse_input();
 }
@@ -61,26 +62,34 @@ void Connection::was_open_at(Instant time) {
   if (!presumption_ && is_idle()) proved_until_ = open_until_;
 }
 
-void Connection::seek_confirmation() {
-  presumption_->wanted = true;
-  if (presumption_->asked || unsent_bytes_ > 0 || begun_) return;
-  begun_ = first_byte_of_reply(*request_);
-  append(output_, {*begun_});
+// Replies that have yet to leave will prove a full connection open, whatever it goes on to write.
+bool Connection::may_have_leftover(uint32_t page) const {
+  if (!backed_up()) return leftovers_.at(page) > 0;
+  return page_to_write_ == page || (pages_written_[page] && output_.empty());
+}
+
+void Connection::seek_proof() {
+  if (presumption_) presumption_->wanted = true;
+  if (unsent_bytes_ > 0 || (presumption_ ? presumption_->asked : unacknowledged_)) return;
+  const std::string start = start_of_reply(*request_);
+  if (begun_.size() == start.size()) return abandon();
+  begun_ += start[begun_.size()];
+  append(output_, {begun_.back()});
   ++unsent_bytes_;
 }
 
 // False if the reply does not begin with what has been sent of it.
 bool Connection::take_begun_from(Reply& reply) {
-  if (!begun_) return true;
-  if (!reply.bytes.starts_with(*std::exchange(begun_, std::nullopt))) return false;
-  reply.bytes.erase(0, 1);
+  if (!reply.bytes.starts_with(begun_)) return false;
+  reply.bytes.erase(0, std::exchange(begun_, {}).size());
   return true;
 }
 
 void Connection::parse_input() {
   std::string_view rest = std::string_view(input_).substr(input_parsed_);
   request_ = parser_.parse(rest);
-  written_ = written_ || (request_ && page_written_by(*request_));
+  page_to_write_ = request_ ? page_written_by(*request_) : std::nullopt;
+  if (page_to_write_) pages_written_.set(*page_to_write_);
   input_parsed_ = input_.size() - rest.size();
   if (rest.empty()) {
     std::string().swap(input_);  // An idle connection holds no buffer.
@@ -131,8 +140,7 @@ void Connection::settle(std::optional<Reply> reply) {
 
 void Connection::next_request(bool last) {
   follows_another_ = has_more();
-  if (const auto page = hung_up_ && request_ ? page_written_by(*request_) : std::nullopt)
-    leftovers_.at(*page) -= leftovers_.at(*page) > 0 ? 1 : 0;
+  if (page_to_write_ && leftovers_.at(*page_to_write_) > 0) --leftovers_.at(*page_to_write_);
   if (last) {
     leftovers_ = {};
     input_ended_ = true;

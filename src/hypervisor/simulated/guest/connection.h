@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <list>
@@ -25,7 +26,7 @@ class Connection {
 
   bool wants_input() const { return input_.empty() && !input_ended_; }
   bool input_ended() const { return input_ended_; }
-  void receive(std::string_view bytes);
+  void receive(std::string_view bytes, Instant arrived_at = kNever);  // If they have waited.
   // The client will send no more than `unread`, which is yet to be received. It had not hung up
   // before `open_at`, and all its bytes had arrived by then. Only the first call counts.
   void hang_up(std::string_view unread, Instant open_at = {});
@@ -40,6 +41,7 @@ class Connection {
   void confirm();
   bool awaits_confirmation() const { return presumption_ && presumption_->wanted; }
   void was_open_at(Instant time);
+  void had_arrived_by(Instant time) { arrived_at_ = std::min(arrived_at_, time); }
 
   std::string_view output() const;  // The next bytes that may leave, if any.
   void sent(size_t bytes);
@@ -55,22 +57,25 @@ class Connection {
   Instant open_until() const { return open_until_; }          // At least.
   // The same, without what is only presumed.
   Instant surely_open_until() const { return presumption_ ? proved_until_ : open_until_; }
-  // Sees to it that the client has something to acknowledge. That may be the first byte of the
+  bool is_presumed_open() const { return presumption_.has_value(); }
+  // Sees to it that the client has something to acknowledge. That may be the next byte of the
   // reply to request(), and the connection ends if the reply turns out to be another.
-  void seek_confirmation();
+  void seek_proof();
   // Whether open_until() may yet grow, if no further request is answered.
   bool may_prove_open() const {
     return !in_doubt() || (backed_up() && (unacknowledged_ || unsent_bytes_ > 0));
   }
-  // Whether its client may have hung up, and left a write to that client page behind.
-  bool may_have_leftover(uint32_t page) const { return backed_up() || leftovers_.at(page) > 0; }
+  // Whether its client may have hung up, and is likely to have left a write to that page behind.
+  bool may_have_leftover(uint32_t page) const;
   // Whether it has ever been answered MOVED. Its client may repeat that request at any later time.
   bool was_sent_on() const { return sent_on_; }
-  bool has_written() const { return written_; }  // Or has asked to, by request() at the latest.
+  std::optional<uint32_t> page_to_write() const { return page_to_write_; }  // By request().
+  Instant arrived_at() const { return arrived_at_; }  // Of request(), at the latest.
   // Whether request() came together with the one before it, and with any of the one behind it.
   bool follows_another() const { return follows_another_; }
   bool has_more() const { return !input_.empty(); }
   bool is_idle() const { return !request_ && unsent_bytes_ == 0; }
+  bool is_at_rest() const { return is_idle() && !in_doubt(); }
   // If this gives a reply, answer with it.
   std::optional<Reply> refuse_transaction() { return transactions_.refuse(*request_, has_more()); }
   void answer(Reply reply);  // To request().
@@ -111,12 +116,13 @@ class Connection {
   std::optional<Request> request_;
   std::string input_;  // Empty unless there is a request ahead of it.
   size_t input_parsed_ = 0;
+  Instant arrived_at_ = kNever;
   Instant open_until_{};
   // While a request waits, a close may be on its way behind the rest of a pipeline. So this moves
   // on only while nothing waits, or at a confirmation.
   Instant proved_until_{};
   std::optional<Presumption> presumption_;
-  std::optional<char> begun_;  // Of the next reply.
+  std::string begun_;  // Of the next reply.
   bool backed_up_ = false;
   bool hung_up_ = false;
   bool input_ended_ = false;
@@ -124,7 +130,8 @@ class Connection {
   TransactionFilter transactions_;
   Redirector redirector_;
   bool sent_on_ = false;
-  bool written_ = false;
+  std::optional<uint32_t> page_to_write_;
+  std::bitset<kClientPages> pages_written_;
   bool follows_another_ = false;
 
   std::list<Batch> output_;

@@ -56,22 +56,11 @@ Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& 
       memory_(region, arena),
       workload_(spec, region.pages()),
       pacer_(spec) {
-  if (queue_ != nullptr) waiting_room_.emplace(*queue_, std::bind_front(&Guest::find, this));
+  if (queue_ != nullptr) waiting_room_.emplace(*queue_, std::bind_front(&Clients::find, &clients_));
 }
 
 Connection& Guest::connection(int id, Instant unseen_since) {
-  const auto [found, is_new] = clients_.try_emplace(id);
-  if (is_new) {
-    found->second.name = {id, ++clients_ever_};
-    found->second.connection.was_open_at(unseen_since);
-  }
-  return found->second.connection;
-}
-
-Connection* Guest::find(WaitingRoom::Client client) {
-  const auto found = clients_.find(client.id);
-  const bool present = found != clients_.end() && found->second.name.serial == client.serial;
-  return present ? &found->second.connection : nullptr;
+  return clients_.mention(id, unseen_since, moment_).connection;
 }
 
 Guest::Effects Guest::run(Instant now) {
@@ -118,15 +107,19 @@ void Guest::note_arrivals() {
   moment_ = std::max(now_, moment_ + 1ns);
   kept_out_since_ = kNever;
   const bool was_serving = std::exchange(serving_, false);
-  for (auto& [id, client] : clients_) {
+  clients_.set_idle_ones_aside();
+  for (Client* const each : clients_.busy()) {
+    Client& client = *each;
     Connection& connection = client.connection;
     if (!connection.in_doubt()) connection.was_open_at(moment_);
     const bool proved =
         std::exchange(client.open_until, connection.open_until()) < connection.open_until();
     if (proved || !was_serving) client.stuck_since = kNever;
+    connection.had_arrived_by(now_);
     if (connection.request() != nullptr) client.waits_since = std::min(client.waits_since, moment_);
     const bool reads = connection.has_read_more();
     if (reads) client.reading_until = now_ + kPatience;
+    if (reads) client.doubted_since = now_;
     if (reads || connection.output().empty()) client.deaf_since = now_;
   }
 }
@@ -154,7 +147,8 @@ void Guest::hand_out_replies(std::optional<Endpoint> moved_to) {
 
 void Guest::turn_away_if_due() {
   if (!has_come(control_.turn_away_at)) return;
-  for (auto& [id, client] : clients_) client.connection.abandon();
+  clients_.abandon_all();
+  effects_.turned_away = true;
 }
 
 bool Guest::has_come(Instant instant) {
@@ -184,17 +178,17 @@ void Guest::prepare() {
       return;
     }
     if (const std::optional<Fault> fault = workload_.prepare(control_.cpu, memory_)) {
-      if (fault->access == Access::kReplace) return post_pages_to_prepare();
+      if (fault->access != Access::kRead) return post_pages_to_prepare(fault->access);
       return post(control_.workload_faults, fault->access, {&fault->page, 1});
     }
   }
 }
 
-void Guest::post_pages_to_prepare() {
+void Guest::post_pages_to_prepare(Access access) {
   std::vector<PageNumber> pages(
       std::min(workload_.pages_to_prepare(control_.cpu), FaultLine::kMaxPages));
   for (uint32_t i = 0; i < pages.size(); ++i) pages[i] = workload_.page_to_prepare(control_.cpu, i);
-  post(control_.workload_faults, Access::kReplace, pages);
+  post(control_.workload_faults, access, pages);
 }
 
 void Guest::take_steps() {
@@ -269,32 +263,29 @@ bool Guest::execute_queued(const Ring::Record& record) {
 void Guest::serve_clients(bool lent) {
   order_.begin_batch();
   const size_t unsent = unsent_bytes();
-  for (auto& [id, client] : clients_) {
-    const Connection& connection = client.connection;
+  for (Client* const client : clients_.busy()) {
+    const Connection& connection = client->connection;
     if (connection.request() == nullptr || !has_room(connection, unsent))
-      client.stuck_since = std::min(client.stuck_since, now_);
-    if (keeps_place(client, unsent)) order_.keep_place_of(connection);
+      client->stuck_since = std::min(client->stuck_since, now_);
+    if (keeps_place(*client, unsent)) order_.keep_place_of(connection, client->served_at);
   }
   serving_ = true;
   held_back_ = false;
   if (take_requests([&](Client& client) { return serve(client, lent); }) > 0 && held_back_)
     effects_.wake_at = now_;
   // It is not a client's fault if the loan stands still.
-  for (auto& [id, client] : clients_) {
-    if (lent && client.connection.deferred_bytes() > 0) client.stuck_since = kNever;
+  for (Client* const client : clients_.busy()) {
+    if (lent && client->connection.deferred_bytes() > 0) client->stuck_since = kNever;
   }
 }
 
-// One that is backed up holds up the writes to all pages, and one that has hung up only its own.
+// Others wait for a client only while it is getting on.
 bool Guest::keeps_place(const Client& client, size_t unsent_in_all) {
   const Connection& connection = client.connection;
   if (connection.was_sent_on()) return false;
   if (connection.awaits_confirmation() && has_come(client.doubted_since + kPatience)) return false;
-  if (connection.backed_up()) {
-    // Should a mere reader write after all, the replies that have yet to leave will prove it open.
-    if (!connection.has_written() && !connection.output().empty()) return false;
+  if (connection.backed_up())
     return client.stuck_since == kNever || !has_come(client.stuck_since + kPatience);
-  }
   return connection.hung_up() && (has_room(connection, unsent_in_all) ||
                                   connection.output().empty() || !has_come(client.reading_until));
 }
@@ -311,7 +302,7 @@ bool Guest::serve(Client& client, bool lent) {
     return true;
   }
 
-  const std::optional<uint32_t> page = page_written_by(*connection.request());
+  const std::optional<uint32_t> page = connection.page_to_write();
   const Instant sent_by = std::min({client.waits_since, moment_, connection.open_until()});
   const uint64_t serial = client.name.serial;
   switch (page ? order_.judge(connection, serial, *page, sent_by)
@@ -321,6 +312,8 @@ bool Guest::serve(Client& client, bool lent) {
       return true;
     case WriteOrder::Disposition::kAwaitOthers:
       held_back_ = true;
+      // It will need that after the others have written. In turn, each would wait for its own.
+      if (!lent && connection.backed_up() && connection.is_presumed_open()) seek_proof(client);
       return false;
     case WriteOrder::Disposition::kExecute:
       if (lent && !queue_for(client)) {
@@ -330,10 +323,8 @@ bool Guest::serve(Client& client, bool lent) {
       if (!lent && !execute_for(client)) break;
       if (page) order_.note_write(*page, sent_by, serial);
       return true;
-    case WriteOrder::Disposition::kSeekConfirmation:
-      if (!connection.awaits_confirmation()) client.doubted_since = now_;
-      connection.seek_confirmation();
-      has_come(client.doubted_since + kPatience);
+    case WriteOrder::Disposition::kSeekProof:
+      seek_proof(client);
       break;
     case WriteOrder::Disposition::kAwaitProof:
       break;
@@ -343,9 +334,18 @@ bool Guest::serve(Client& client, bool lent) {
   return false;
 }
 
+// A reply that has begun cannot become MOVED, so none begins while the guest is about to move.
+void Guest::seek_proof(Client& client) {
+  if (control_.may_move_to != 0) return;
+  if (!client.connection.awaits_confirmation()) client.doubted_since = now_;
+  client.connection.seek_proof();
+  has_come(client.doubted_since + kPatience);
+}
+
 bool Guest::execute_for(Client& client) {
   const Request& request = *client.connection.request();
-  if (waiting_room_ && waiting_room_->holds_up(client.name, request)) return false;
+  if (waiting_room_ && waiting_room_->holds_up(client.name, client.connection.page_to_write()))
+    return false;
   std::optional<Reply> reply = try_to_execute(request);
   if (!reply) return false;
   client.connection.answer(*std::move(reply));
@@ -357,7 +357,9 @@ bool Guest::queue_for(Client& client) {
     client.connection.answer(*std::move(reply));
     return true;
   }
-  if (!waiting_room_->enter(client.name, client.connection, client.kept_out_since)) return false;
+  const Instant sent_at = std::max(client.connection.arrived_at(), client.kept_itself_waiting_at);
+  if (!waiting_room_->enter(client.name, client.connection, client.kept_out_since, sent_at))
+    return false;
   effects_.ring_agent = true;
   return true;
 }
@@ -377,15 +379,15 @@ Reply Guest::tell_to_reconnect(Client& client) {
 
 size_t Guest::unsent_bytes() const {
   size_t unsent = 0;
-  for (const auto& [id, client] : clients_) unsent += client.connection.unsent_bytes();
+  for (const Client* const client : clients_.busy()) unsent += client->connection.unsent_bytes();
   return unsent;
 }
 
 template <typename Take>
 int Guest::take_requests(Take take) {
   std::vector<Client*> line;
-  for (auto& [id, client] : clients_) {
-    if (client.connection.request() != nullptr) line.push_back(&client);
+  for (Client* const client : clients_.busy()) {
+    if (client->connection.request() != nullptr) line.push_back(client);
   }
   std::ranges::sort(line, {}, &Client::turn);
 
@@ -397,6 +399,7 @@ int Guest::take_requests(Take take) {
       const size_t before = connection.unsent_bytes();
       if (!has_room(connection, unsent)) {
         client->kept_out_since = kNever;  // It waits for itself.
+        client->kept_itself_waiting_at = now_;
         if (!connection.backed_up() || !has_come(client->deaf_since + kDeadlockAfter)) break;
         connection.answer({.bytes = kTooLong, .last = true});
       } else if (std::optional<Reply> refusal = connection.refuse_transaction()) {
@@ -406,6 +409,7 @@ int Guest::take_requests(Take take) {
       }
       unsent += connection.unsent_bytes() - before;
       client->waits_since = client->stuck_since = client->kept_out_since = kNever;
+      client->served_at = moment_;
       ++answered;
     }
     kept_out_since_ = std::min(kept_out_since_, client->kept_out_since);

@@ -1,16 +1,15 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
-#include <utility>
 
 #include "base/clock.h"
 #include "base/status.h"
 #include "hypervisor/memory/arena.h"
 #include "hypervisor/process/abi/guest_region.h"
+#include "hypervisor/simulated/guest/clients.h"
 #include "hypervisor/simulated/guest/connection.h"
 #include "hypervisor/simulated/guest/mmu.h"
 #include "hypervisor/simulated/guest/step_pacer.h"
@@ -30,6 +29,7 @@ class Guest {
     bool ring_agent = false;
     Instant wake_at = kNever;  // It is `now` when there is more to do at once.
     bool retired = false;      // The Arena may be destroyed.
+    bool turned_away = false;  // Every connection is finished, even an idle one.
     bool exit = false;
   };
 
@@ -38,11 +38,12 @@ class Guest {
   static Result<std::unique_ptr<Guest>> boot(const GuestRegion& region, const Arena& arena,
                                              Endpoint address = {});
 
-  // The client that the caller knows as `id`. It connects on first mention.
+  // The client that the caller knows as `id`. It connects on first mention. One that was at rest in
+  // the last `run` must be mentioned again before it is told anything.
   Connection& connection(int id) { return connection(id, moment_); }
   // The same for one that may have waited to be accepted, and have hung up, since that instant.
   Connection& connection(int id, Instant unseen_since);
-  void disconnect(int id) { clients_.erase(id); }
+  void disconnect(int id) { clients_.remove(id); }
 
   // Does one short batch of whatever can be done. Call it after booting, at `wake_at`, when the
   // agent rings, and after moving a connection's bytes. The lease is checked against `now`, so take
@@ -54,25 +55,8 @@ class Guest {
   void set_address(Endpoint address) { address_ = address; }
 
  private:
-  struct Client {
-    // The request that has waited longest goes first.
-    std::pair<Instant, uint64_t> turn() const { return {waits_since, name.serial}; }
-
-    Connection connection;
-    WaitingRoom::Client name{};
-    Instant waits_since = kNever;     // The moment of the run() that first saw its present request.
-    Instant reading_until{};          // Unless it takes more of its replies.
-    Instant deaf_since{};             // It has had replies to take, and has taken none.
-    Instant open_until{};             // Its connection's, as of the last run().
-    Instant stuck_since = kNever;     // It is backed up, and cannot go on although it is its turn.
-    Instant doubted_since{};          // If it awaits confirmation.
-    Instant kept_out_since = kNever;  // Of the queue, while the guest is lent.
-    Instant told_to_reconnect_at = kNever;  // For the first time.
-  };
-
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);
 
-  Connection* find(WaitingRoom::Client client);
   void note_arrivals();
   bool may_have_moved();
   std::optional<Endpoint> moved_to();
@@ -90,7 +74,7 @@ class Guest {
   bool execute_queued(const Ring::Record& record);
   bool throttled();
   void post(FaultLine& line, Access access, std::span<const PageNumber> pages);
-  void post_pages_to_prepare();
+  void post_pages_to_prepare(Access access);
 
   // These execute requests inside the gate, or else queue them for a guest that is `lent`.
   void serve_clients(bool lent);
@@ -98,6 +82,7 @@ class Guest {
   bool serve(Client& client, bool lent);  // False if it must wait, as for the next two.
   bool execute_for(Client& client);
   bool queue_for(Client& client);
+  void seek_proof(Client& client);
   Reply tell_to_reconnect(Client& client);
 
   // Offers one batch of requests to `take`, which returns false if a client's must wait. Returns
@@ -113,8 +98,7 @@ class Guest {
   Mmu memory_;
   Workload workload_;
   StepPacer pacer_;
-  std::map<int, Client> clients_;
-  uint64_t clients_ever_ = 0;
+  Clients clients_;
   WriteOrder order_;
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
 

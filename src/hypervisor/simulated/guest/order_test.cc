@@ -143,17 +143,61 @@ TEST_F(Order, NorOnOneThatThisGuestExecutedOnLoan) {
 TEST_F(Order, AWriteWaitsForAFullConnectionUntilThatProvesOpen) {
   Connection& full = guest->connection(1);
   full.back_up(now, false);
+  EXPECT_EQ(say(1, "SET 1 old\n"), kOk);
+  run_for(1ms);
+  send("SET 1 new\n");
+  run_for(100ms);
+  EXPECT_EQ(take_output(), "");
+  EXPECT_EQ(say(2, "SET 2 other\n"), kOk);
+  full.back_up(now, false);
+  run_for(0s);
+  EXPECT_EQ(take_output(), kOk);
+}
+
+// Each would otherwise wait for an acknowledgement that is put off, one after the other.
+TEST_F(Order, ButNotIfTheProofThatIsOnItsWayCoversIt) {
+  Connection& full = guest->connection(1);
+  full.back_up(now, false);
   control.gate.close();
   send("SET 1 old\n", 1);
   run_for(1min);
   send("SET 1 new\n");
+  run_for(1ms);
   open_gate();
-  run_for(100ms);
+  run_for(1ms);
   EXPECT_EQ(take_output(1), kOk);
-  EXPECT_EQ(take_output(), "");
-  full.back_up(now, false);
-  run_for(0s);
   EXPECT_EQ(take_output(), kOk);
+  EXPECT_EQ(say(1, "SET 1 tail\n"), "");
+  EXPECT_EQ(ask("GETRANGE 1 0 2"), kNew);
+  full.back_up(now, false);
+  EXPECT_EQ(say(1, ""), kOk);
+}
+
+TEST_F(Order, AFullConnectionIsNeverRefusedButAskedForProof) {
+  Connection& full = guest->connection(1);
+  full.back_up(now, false);
+  run_for(1ms);
+  EXPECT_EQ(ask("SET 1 new"), kOk);
+  EXPECT_EQ(say(1, "SET 1 old\n"), "+");
+  const Instant asked_at = now;
+  send("SET 1 new\n");
+  run_for(1s);  // Its packets are lost, and the other does not wait for good.
+  EXPECT_EQ(take_output(), kOk);
+  full.back_up(asked_at, false);
+  EXPECT_EQ(say(1, ""), "O");
+  EXPECT_EQ(ask("GETRANGE 1 0 2"), kNew);
+  full.back_up(now, false);
+  EXPECT_EQ(say(1, ""), "K\r\n");
+}
+
+TEST_F(Order, KnownDefectNorDoesACommitCloseOneThatIsProvingItself) {
+  guest->connection(1).back_up(now, false);
+  run_for(1ms);
+  EXPECT_EQ(ask("SET 1 new"), kOk);
+  std::string reply = say(1, "SET 1 old\n");
+  send_on();
+  reply += say(1, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, kAway), "reply");
 }
 
 TEST_F(Order, APauseUsesUpNoPatienceWithAFullConnection) {
@@ -259,6 +303,23 @@ TEST_F(Order, NoWriteWaitsForAFullConnectionThatOnlyReadsSlowly) {
   send("SET 1 old\n", 1);
   run_for(1s);
   EXPECT_EQ(ask("GETRANGE 1 0 2"), kNew);
+}
+
+TEST_F(Order, NorForOneThatWroteBeforeItsReads) {
+  guest->connection(1).back_up(now, false);
+  send("SET 1 old\nGET 1\n", 1);
+  run_for(1ms);
+  EXPECT_EQ(ask("SET 2 new"), kOk);
+  EXPECT_EQ(ask("SET 1 new"), kOk);
+}
+
+TEST_F(Order, AConnectionThatHasBeenIdleCountsAsOpenUntilItIsHeardOf) {
+  guest->connection(1);
+  run_for(1s);
+  EXPECT_EQ(ask("SET 1 new"), kOk);
+  run_for(1s);
+  guest->connection(1).hang_up("SET 1 later\n");
+  EXPECT_EQ(say(1, "SET 1 later\n"), kOk);
 }
 
 // A cluster client that is told its key's slot learns no other, and loses those with the address.

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/process.h"
 #include "base/socket.h"
@@ -47,13 +48,16 @@ class EventLoop {
         ClientSocket::stamp_arrivals(listeners_.latest());
         watch(listeners_.latest().get(), EPOLLIN | EPOLLET);
       }
-      for (auto& [id, client] : clients_) client.receive(now_);
+      for (const int id : busy_) mention(id).receive(now_);
       const Instant now = now_ = Clock::now();
       hear_of_hang_ups();
 
       Guest::Effects effects = guest_.run(now);
       if (effects.ring_agent) agent_doorbell_.ring();
       if (effects.exit) return ok();
+      if (effects.turned_away) {
+        for (const auto& [id, client] : clients_) busy_.insert(id);
+      }
       if (effects.retired && arena_) effects.wake_at = let_go_of_arena(now);
       if (orphaned_ && arena_ && !effects.retired)
         effects.wake_at = std::min(effects.wake_at, sweeper_watch_.look(now));
@@ -89,8 +93,14 @@ class EventLoop {
         if (errno != EAGAIN && errno != ECONNABORTED) accept_at_ = now_ + kAcceptAgainAfter;
       } else if (watch(id, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET)) {
         clients_.try_emplace(id, std::move(socket), guest_.connection(id, none_waited_at_));
+        busy_.insert(id);
       }
     }
+  }
+
+  ClientSocket& mention(int id) {
+    guest_.connection(id);
+    return clients_.at(id);
   }
 
   bool may_accept() const {
@@ -100,16 +110,18 @@ class EventLoop {
   // Returns how soon there is work that no event will announce.
   Duration send_and_close() {
     Duration soonest = now_ < accept_at_ ? accept_at_ - now_ : Duration::max();
-    for (auto next = clients_.begin(); next != clients_.end();) {
-      auto& [id, client] = *next++;
+    for (auto next = busy_.begin(); next != busy_.end();) {
+      const int id = *next++;
+      ClientSocket& client = clients_.at(id);
       if (client.send() || client.can_receive() || client.finished()) soonest = {};
       if (client.awaits_receipt()) soonest = std::min(soonest, kReceiptPoll);
+      if (client.finished() || client.is_at_rest()) busy_.erase(id);
       if (client.finished()) {
         // Closing is not enough: a socket stays watched while anybody has it, and somebody who
         // lists our descriptors has it for a moment.
         ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, id, nullptr);
         guest_.disconnect(id);
-        clients_.erase(int{id});
+        clients_.erase(id);
       }
     }
     return may_accept() ? Duration::zero() : soonest;
@@ -122,7 +134,7 @@ class EventLoop {
     accept_clients();
     if (!clients_waiting_) none_waited_at_ = now_;
     if (clients_.size() > known) collect_events();
-    for (auto& [id, client] : clients_) client.look_for_receipts(now_);
+    for (const int id : busy_) clients_.at(id).look_for_receipts(now_);
   }
 
   // Those that there are now, at least.
@@ -147,7 +159,8 @@ class EventLoop {
       } else if (listeners_.has(event.data.fd)) {
         clients_waiting_ = true;
       } else {
-        clients_.at(event.data.fd).hear(event.events, now_);
+        busy_.insert(event.data.fd);
+        mention(event.data.fd).hear(event.events, now_);
       }
     }
     return count;
@@ -166,6 +179,7 @@ class EventLoop {
   Instant none_waited_at_{};  // To be accepted.
   Instant accept_at_{};
   std::map<int, ClientSocket> clients_;  // By socket.
+  std::set<int> busy_;  // Those that may have something to do. Any other waits for an event.
 };
 
 }  // namespace

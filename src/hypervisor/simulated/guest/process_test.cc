@@ -72,6 +72,29 @@ class Process : public testing::Test, public FakeAgent {
     return reply.data();
   }
 
+  // Returns the replies once they have that many bytes, or the connection has ended.
+  static std::string exchange(const Fd& socket, std::string_view requests, size_t reply_bytes) {
+    while (!requests.empty() && wait_for(socket.get(), POLLOUT, 1min)) {
+      const ssize_t sent = ::send(socket.get(), requests.data(), requests.size(), MSG_NOSIGNAL);
+      if (sent < 0 && errno != EAGAIN) break;
+      requests.remove_prefix(std::max<ssize_t>(sent, 0));
+    }
+    std::string replies;
+    std::array<char, 4096> buffer{};
+    for (ssize_t count = 0; replies.size() < reply_bytes && wait_for(socket.get(), POLLIN, 1min) &&
+                            (count = ::read(socket.get(), buffer.data(), buffer.size())) > 0;) {
+      replies.append(buffer.data(), count);
+    }
+    return replies;
+  }
+
+  Duration processor_time() const {
+    clockid_t clock{};
+    timespec time{};
+    EXPECT_TRUE(::clock_getcpuclockid(pid_, &clock) == 0 && ::clock_gettime(clock, &time) == 0);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
+
   // Sends that request until nothing more fits. Returns how many times.
   static size_t flood(const Fd& socket, std::string request) {
     request.resize(999, ' ');
@@ -357,6 +380,41 @@ TEST_F(Process, ServesEveryWriteOfClientsThatFillTheirSocketsAndStopSending) {
   ::kill(pid_, SIGCONT);
   for (size_t i = 0; i < sockets.size(); ++i)
     EXPECT_EQ(read_to_end(sockets.at(i)).size(), 5 * writes.at(i));
+}
+
+// The longer pipelines fill their sockets.
+TEST_F(Process, ServesEveryWriteOfManyBusyPipelines) {
+  for (const auto& [clients, depth] : {std::pair{50, 32}, std::pair{20, 600}}) {
+    std::vector<std::jthread> threads;
+    for (int client = 0; client < clients; ++client) {
+      threads.emplace_back([this, client, depth = depth] {
+        std::string pipeline;
+        std::string expected;
+        for (int i = 0; i < depth; ++i, expected += "+OK\r\n")
+          pipeline += fmt::format("SET {} {:x>4096}\n", client % 2 * (i / 7 % 16), i);
+        for (int round = 0; round < 5; ++round) {
+          const Fd socket = must(connect_to(address_, 1min));
+          ASSERT_EQ(exchange(socket, pipeline, expected.size()), expected);
+          ASSERT_EQ(exchange(socket, pipeline, expected.size()), expected);
+        }
+      });
+    }
+  }
+}
+
+TEST_F(Process, IdleConnectionsCostTheOthersNothing) {
+  allow_all_descriptors();
+  const Fd client = must(connect_to(address_, 1min));
+  const auto cost_of_requests = [&] {
+    const Duration before = processor_time();
+    for (int i = 0; i < 5000; ++i) ask(client, "PING\n");
+    return processor_time() - before;
+  };
+  const Duration alone = cost_of_requests();
+  std::vector<Fd> crowd(4000);
+  for (Fd& socket : crowd) socket = must(connect_to(address_, 1min));
+  for (const Fd& socket : crowd) ASSERT_EQ(ask(socket, "PING\n"), "+PONG\r\n");
+  EXPECT_LT(cost_of_requests(), 5 * alone);
 }
 
 TEST_F(Process, AcceptsAClientOnceAnErrorHasPassed) {

@@ -27,8 +27,9 @@ class WaitingRoom {
 
   // Call it first. It queues again what had to wait at home.
   void resume_loan();
-  // Queues the connection's request, which has waited since then. False if it must wait on.
-  bool enter(Client client, Connection& connection, Instant since);
+  // Queues the connection's request, which has been its first since then, and may have waited
+  // behind others from `sent_at`. False if it must wait on.
+  bool enter(Client client, Connection& connection, Instant since, Instant sent_at);
   // Gives the connections the replies that have come. Requests that are known to have no effect are
   // sent to `moved_to`. Returns whether that has answered any.
   bool hand_out(std::optional<Endpoint> moved_to);
@@ -43,18 +44,22 @@ class WaitingRoom {
   void execute_rest(absl::FunctionRef<std::optional<Reply>(const Request&)> execute);
   // A fault lasts for as long as the host is full. So such a request holds up only its own
   // connection, and the writes to its page.
-  bool holds_up(Client client, const Request& request) const;
+  bool holds_up(Client client, std::optional<uint32_t> page) const;
 
  private:
   struct Entry {
     uint64_t ticket;
     Client client;
     Instant since;
-    Request request;
+    Instant sent_at;
+    std::string request;           // As it is in the queue.
     std::optional<uint32_t> page;  // That it writes.
     size_t bytes;                  // Its own, and the most that a read brings back.
   };
 
+  bool send_on(Endpoint moved_to, bool may_have_been_executed);  // Returns whether any was.
+  void count(const Entry& entry);
+  void count_entries();
   bool is_ours(ClientQueue::Mode mode) const;
   // With no reply, its connection is closed.
   void settle(const Entry& entry, std::optional<Reply> reply) const;
@@ -62,6 +67,9 @@ class WaitingRoom {
   ClientQueue& queue_;
   const Find find_;
   std::deque<Entry> entries_;
+  size_t bytes_ = 0;               // Of all entries.
+  Instant oldest_since_ = kNever;  // Likewise.
+  Instant oldest_sent_at_ = kNever;
   bool queued_ = true;  // Or else they have been taken out of the queue again.
 };
 

@@ -36,6 +36,18 @@ void add_noise(std::span<std::byte> bytes, uint64_t seed) {
   }
 }
 
+// They are evenly spread, as the marks that a collector leaves.
+void change_words(MutablePageView page, size_t bytes, uint64_t seed) {
+  constexpr size_t kWordBytes = 8;
+  constexpr size_t kWords = kPageBytes / kWordBytes;
+  const size_t words = (bytes + kWordBytes - 1) / kWordBytes;
+  for (size_t i = 0; i < words; ++i) {
+    const size_t word = (seed % kWords + i * kWords / words) % kWords;
+    add_noise(page.subspan(word * kWordBytes, std::min(kWordBytes, bytes - i * kWordBytes)),
+              mix(seed, i));
+  }
+}
+
 // Real bytes, made unique by one word of `stamp`. They must be longer than that word.
 void copy_and_stamp(std::span<std::byte> bytes, const std::byte* from, uint64_t stamp) {
   std::memcpy(bytes.data(), from, bytes.size());
@@ -66,10 +78,13 @@ PageNumber Workload::page_to_prepare(const CpuState& cpu, uint32_t ahead) const 
 std::optional<Fault> Workload::prepare(CpuState& cpu, Memory& memory) const {
   const PageNumber page = page_to_prepare(cpu, 0);
   std::byte* const bytes = memory.writable(page);
-  if (bytes == nullptr) return Fault{Access::kReplace, page};
+  const bool whole = spec_.private_bytes == kPageBytes;
+  if (bytes == nullptr) return Fault{whole ? Access::kReplace : Access::kWrite, page};
 
   const uint64_t bits = mix(prepare_seed_, raw(page));
-  if (const std::optional<PageNumber> source = page_to_copy(cpu, bits)) {
+  if (!whole) {
+    change_words(MutablePageView(bytes, kPageBytes), spec_.private_bytes, bits);
+  } else if (const std::optional<PageNumber> source = page_to_copy(cpu, bits)) {
     const std::byte* const from = memory.readable(*source);
     if (from == nullptr) return Fault{Access::kRead, *source};
     copy_and_stamp({bytes, kPageBytes}, from, bits);

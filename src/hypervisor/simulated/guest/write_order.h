@@ -15,25 +15,33 @@ namespace caravan {
 //   A write is executed only if its connection was still open when the last write to that page had
 //   been sent.
 //
-// That alone is safe, but would refuse clients that have only stopped sending. So a write also
-// waits for those that it would make stale, for as long as they are getting on.
+// That alone is safe. A connection is in doubt only once it has hung up, or while its socket is so
+// full that a close may be stuck behind it. The latter proves itself open by acknowledging a byte,
+// so it is never refused. So that it gets its turn, and so that a client that has only stopped
+// sending is served, a write waits for those that it would make stale while they are getting on.
 //
 // The tail of a long pipeline may arrive well after it was sent and given up. If that is all that
-// shows the connection open, its client must first prove that it still takes replies.
+// shows the connection open, its client must give the same proof.
 //
 // While the guest is lent, a write counts as executed when it joins the queue.
 class WriteOrder {
  public:
-  enum class Disposition { kExecute, kAwaitOthers, kAwaitProof, kSeekConfirmation, kRefuse };
+  enum class Disposition { kExecute, kAwaitOthers, kAwaitProof, kSeekProof, kRefuse };
 
   void begin_batch() { leftovers_.fill(kNever); }
 
-  // Later writes wait for what this connection may have left behind.
-  void keep_place_of(const Connection& connection) {
-    for (uint32_t page = 0; connection.in_doubt() && page < kClientPages; ++page) {
+  // Later writes wait for what this connection may have left behind. One that cannot go on without
+  // a proof will have it as of its last replies, so earlier writes need not wait for that.
+  void keep_place_of(const Connection& connection, Instant served_at) {
+    if (!connection.in_doubt()) return;
+    const std::optional<uint32_t> next = connection.page_to_write();
+    const bool needs_proof = connection.backed_up() && (connection.request() == nullptr ||
+                                                        (next && is_stale(connection, *next)));
+    const Instant place = std::max(connection.open_until(), needs_proof ? served_at : Instant{});
+    for (uint32_t page = 0; page < kClientPages; ++page) {
       const bool lost = connection.hung_up() && is_stale(connection, page);
       if (connection.may_have_leftover(page) && !lost)
-        leftovers_.at(page) = std::min(leftovers_.at(page), connection.open_until());
+        leftovers_.at(page) = std::min(leftovers_.at(page), place);
     }
   }
 
@@ -41,12 +49,14 @@ class WriteOrder {
   // serial numbers begin at 1.
   Disposition judge(const Connection& writer, uint64_t serial, uint32_t page,
                     Instant sent_by) const {
-    if (is_stale(writer, page))
-      return writer.may_prove_open() ? Disposition::kAwaitProof : Disposition::kRefuse;
+    if (is_stale(writer, page)) {
+      if (writer.may_prove_open()) return Disposition::kAwaitProof;
+      return writer.backed_up() ? Disposition::kSeekProof : Disposition::kRefuse;
+    }
     if (leftovers_.at(page) < sent_by) return Disposition::kAwaitOthers;
     const bool sure = writer.surely_open_until() >= written_by_.at(page);
     return sure || last_writers_.at(page) == serial ? Disposition::kExecute
-                                                    : Disposition::kSeekConfirmation;
+                                                    : Disposition::kSeekProof;
   }
 
   void note_write(uint32_t page, Instant sent_by, uint64_t serial = 0) {

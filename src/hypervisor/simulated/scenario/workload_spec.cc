@@ -28,6 +28,8 @@ constexpr WorkloadKey kKeys[] = {
      &Spec::private_fraction},
     {"private_overlap", "Share of the private pages that every VM of the set has in common",
      &Spec::private_overlap},
+    {"private_bytes", "Bytes that it has changed in each of those pages, in scattered words",
+     &Spec::private_bytes, 1, kPageBytes},
     {"merged_fraction", "Share of its pages that map a pool of frames common to the set",
      &Spec::merged_fraction},
     {"writes_per_s", "Page writes a second", &Spec::writes_per_s, 0, kMaxRate},

@@ -32,6 +32,7 @@ struct WorkloadSpec {
 
   double private_fraction = 0.4;
   double private_overlap = 0.9;
+  uint64_t private_bytes = 4096;
   double merged_fraction = 0;
   double writes_per_s = 500;
   double reads_per_s = 5000;

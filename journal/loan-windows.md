@@ -1,0 +1,37 @@
+# A loan's windows, its last replies and its patience
+
+## Small reads were charged a page each
+
+Each read counted 4 KiB against its connection's 64 KiB, so 16 crossed in a round trip. A `GETRANGE` now counts the bytes that it asks for, and a VM's limit of 1,024 requests is a limit of 4 MiB.
+The way back also slept for 1 ms after every small message, to gather checkpoints. It no longer does after a lone guest's replies, since its clients send nothing until they have them.
+
+These are single runs of `bench/clients` on a busy machine, in small reads a second to a lent VM.
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| One client without a pipeline | 783 | 2,200 |
+| One pipeline of 1,000 | 12,000 | 270,000 |
+| The same at 10 ms | under 5,000 | 47,000 |
+
+The rings still hold 256 KiB each, so whole pages cross at 63 for each VM and round trip. Their size is part of the layout by which an agent adopts running VMs, and was left alone.
+
+## Readers closed a writer at the commit
+
+The last replies carried every read that had been executed, although the source sends those on anyway. At 5 Mbit/s they took longer than the 2 s for which a writer was kept.
+
+We first thought of keeping a write out of the queue while its connection has reads there. That would cost a mixed pipeline a round trip for each change, so it was not built.
+Instead a request's ticket names its connection and says whether it writes. The destination leaves out the bytes of each read that no write follows on its connection (`leave_out_reads`), and sends the shortest guests' replies first.
+The source keeps its clients for as long as last replies keep coming, and 2 s more. The old script closed 12 of 12 writers after 3 s. It then closed none, with a longest wait of 0.21 s, in one run on a busy machine.
+
+## `stall_ms` was not what clients saw
+
+It missed two waits. A request counted only from when it was first on its connection, so a pipeline of 3.6 s showed as 28 ms. It now counts from when its bytes arrived, unless its client has left its own replies unread.
+And no wait counted from the leave on. One now does if the hosts hear each other until its last replies have come. After a silence it still does not, since the VM has been serving others meanwhile.
+The third part of the gap was on the destination after the commit, and went with [its cause](busy-pipelines.md).
+
+## Above 27 GiB, busy clients kept a drain from ending
+
+Clients that ask for more than the link carries end a loan within 20 ms, and the drain then goes on without loans. But a group whose audit takes over 4.8 s may not stand still for it. So it was lent again, a hundred times a second, and each recall voided its audit.
+
+A faster audit only moves that size. To keep a voided audit's hashes would help only while guests write little. So a loan that is given although clients are known to outrun the link is now a last resort (`loan/patience.h`).
+It slows those clients to the link's rate, and ends only if a guest has had no answer for 0.8 s, or a request has waited for 3 s. Clients that keep more than 3 s of the link waiting can still make a drain abort, which P10 allows.

@@ -61,6 +61,7 @@ Status Importer::place_shares(wire::Accept& accept) {
   }
   if (in<Building>()) receiver_->claim_templates();
   if (in<Building>() && offer().wants_bases()) receiver_->keep_bases(accept);
+  shares_placed_ = true;
   return ok();
 }
 
@@ -166,6 +167,7 @@ void Importer::launch_next() {
 }
 
 Status Importer::install(const wire::Map& map) {
+  if (!shares_placed_) return protocol_error("a map came before the offer was accepted");
   if (!maps_.add(map)) return install_now({&map, 1});
   if (maps_.has_work()) destination_.wake(Duty::kWork);
   return ok();

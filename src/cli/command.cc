@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
@@ -10,6 +11,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <iostream>
 #include <system_error>
 #include <thread>
 
@@ -320,6 +322,14 @@ void on_interrupt(void (*handler)(int)) {
 }
 
 void tell(const std::string& text) { std::fputs(text.c_str(), stderr); }
+
+bool agrees_to(const std::string& question) {
+  tell(question + " [y/N] ");
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  return answer == "y" || answer == "yes";
+}
 
 void warn(const std::string& warning) { tell(fmt::format("caravan: warning: {}\n", warning)); }
 

@@ -105,6 +105,7 @@ void on_interrupt(void (*handler)(int));
 // Progress and remarks, which go to standard error.
 void tell(const std::string& text);
 void warn(const std::string& warning);
+bool agrees_to(const std::string& question);  // On standard input.
 
 void add_help_command(Program& program);
 
@@ -120,6 +121,7 @@ void add_fleet_commands(Program& program);
 void add_host_commands(Program& program);
 void add_member_commands(Program& program, CLI::App& group);
 void add_migration_commands(Program& program);
+void add_rebalance(Program& program, CLI::App& group);
 void add_rule_commands(Program& program);  // After the VMs'.
 void add_scenario_commands(Program& program);
 void add_template_commands(Program& program);

@@ -1,12 +1,10 @@
 // caravan fleet.
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
-#include <iostream>
 #include <ranges>
 
 #include "agent/migrations/migration_options.h"
@@ -135,14 +133,6 @@ Result<Report> plan_takeover(const Client& client, const std::string& id, StartF
   rest.text = fmt::format("This would take over roll {}, which is {}. If that goes on:\n\n{}", id,
                           enum_name(roll.state()), rest.text);
   return rest;
-}
-
-bool agrees_to(const std::string& question) {
-  tell(question + " [y/N] ");
-  std::string answer;
-  std::getline(std::cin, answer);
-  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
-  return answer == "y" || answer == "yes";
 }
 
 Result<Report> roll(const Client& client, StartFlags& flags) {
@@ -403,8 +393,10 @@ void add_roll(Program& program, CLI::App& group) {
 }  // namespace
 
 void add_fleet_commands(Program& program) {
-  CLI::App& group = add_group(program.root(), "fleet", "Service many hosts, a few at a time");
+  CLI::App& group =
+      add_group(program.root(), "fleet", "Service many hosts in turn, or even them out");
   add_roll(program, group);
+  add_rebalance(program, group);
   CLI::App& listing = add_command(group, "list", "List rolls, oldest first", "caravan fleet list");
   add_count(listing, "--limit", program.on<ListFlags>(listing, list).limit, 1,
             "The newest so many, and any that have not ended (default: 20)");

@@ -10,6 +10,7 @@
 #include "control/client/parallel.h"
 #include "control/client/unsettled.h"
 #include "control/placement/site.h"
+#include "plan/drain_plan.h"
 #include "plan/placement.h"
 
 namespace caravan {
@@ -28,6 +29,8 @@ Wish wish_for(const std::string& host, const DrainFlags& flags, Instant since) {
   wish.order.set_destination(flags.destination);
   wish.order.set_split(flags.split);
   wish.order.set_deadline_ms(flags.deadline_ms);
+  wish.order.set_to_disk(flags.to_disk);
+  wish.order.set_resume_after_ms(flags.resume_after_ms);
   *wish.order.mutable_options() = flags.options;
   wish.order.mutable_options()->set_dry_run(flags.dry_run);
   wish.given_up = given_up_for(flags.options);
@@ -37,18 +40,23 @@ Wish wish_for(const std::string& host, const DrainFlags& flags, Instant since) {
 void give(const Client& client, Job& job) {
   job.given = [&]() -> Result<GivenOrder> {
     ASSIGN_OR_RETURN(job.agent, client.agent(job.wish.source));
+    if (client.is_direct() && only_saves(job.wish.order)) return give_order(client, job.wish);
     ASSIGN_OR_RETURN(job.before, read_cordon(client.store(), job.wish.source));
     if (const std::string& to = job.wish.order.destination(); !to.empty())
       RETURN_IF_ERROR(find_destination(client, job.wish.source, to).status());
     return give_order(client, job.wish);
   }();
+  if (!job.agent && job.wish.order.to_disk() && absl::IsUnavailable(job.given.status())) {
+    job.given = error(Code::kUnavailable, "{}; with --agent IP:PORT, a save needs no member",
+                      message_of(job.given.status()));
+  }
 }
 
 Result<Report> see_through(const Client& client, Job& job, const DrainFlags& flags) {
   ASSIGN_OR_RETURN(GivenOrder given, std::move(job.given));
   const std::optional<Instant> limit = time_limit_for(flags.options);
   api::Drain& drain = given.drain;
-  if (!flags.dry_run && !flags.destination.empty()) {
+  if (!flags.dry_run && !flags.destination.empty() && !flags.to_disk) {
     ASSIGN_OR_RETURN(*drain.mutable_legs(0), wait_until_recorded(client, drain.legs(0)));
   }
   if (!flags.detach) drain = follow(client, *job.agent, std::move(drain), limit);
@@ -130,7 +138,7 @@ Result<Report> drain(const Client& client, const DrainFlags& flags) {
   const Instant since = Clock::now();
   if (flags.hosts.empty() && flags.selector.empty())
     return invalid("name a host to drain, or give --selector");
-  announce_dry_run(flags);
+  if (!only_saves(wish_for("", flags, since).order)) announce_dry_run(flags);
   catch_interrupts();
   if (flags.hosts.size() != 1) return drain_several(client, flags, since);
   Job job{wish_for(flags.hosts.front(), flags, since)};

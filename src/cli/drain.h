@@ -12,6 +12,8 @@ struct DrainFlags : MoveFlags {
   std::vector<std::string> staying;
   bool split = false;
   uint64_t deadline_ms = 0;
+  bool to_disk = false;
+  uint64_t resume_after_ms = 0;
 };
 
 Result<Report> drain(const Client& client, const DrainFlags& flags);

@@ -8,6 +8,7 @@
 #include "cli/fleet_views.h"
 #include "cli/follow.h"
 #include "cli/migration_fit.h"
+#include "cli/migration_views.h"
 #include "cli/table.h"
 #include "control/placement/remains.h"
 #include "plan/drain_plan.h"
@@ -33,7 +34,11 @@ void add_remains(Report& report, const Result<Remains>& remains, const Wish& wis
                        {"lost_vms", remains->lost_vms}});
   if (!remains->unknown_vms.empty()) (*report.json)["unknown_vms"] = remains->unknown_vms;
   if (!remains->templates.empty()) (*report.json)["unsaved_templates"] = remains->templates;
+  if (wish.order.to_disk()) (*report.json)["saved_vms"] = remains->saved_vms;
   report.text += format_remains(wish.source, *remains);
+  if (const Duration after = wish.order.resume_after_ms() * 1ms; after > 0s && remains->empty)
+    report.text +=
+        fmt::format("That holds for {}, and then they resume.\n", format_duration(after));
   const auto excepted = [&](const std::string& vm) {
     return std::ranges::count(wish.order.staying(), vm) > 0;
   };
@@ -45,13 +50,16 @@ void add_remains(Report& report, const Result<Remains>& remains, const Wish& wis
 // The host stays empty only under a cordon that no roll will lift. The drain's agent has left one,
 // unless it found a roll's there `before`, and that must do if etcd is away now.
 Result<Remains> look_under_cordon(const Client& client, const AgentClient& agent,
-                                  const std::vector<std::string>& moved, Cordon before) {
+                                  const std::vector<std::string>& moved, Cordon before,
+                                  bool keeps_disk) {
+  // Its agent takes no VMs until it has written the cordon itself.
+  if (client.is_direct()) return look_for_remains(client, agent, moved, keeps_disk);
   const std::string& host = agent.host();
   const Result<Cordon> found = read_cordon(client.store(), host);
   const Status taken =
       found.ok() && *found != Cordon::kOfAnOperator ? take_cordon(client, host) : found.status();
   if (!absl::IsUnavailable(taken) || before == Cordon::kOfARoll) RETURN_IF_ERROR(taken);
-  ASSIGN_OR_RETURN(Remains remains, look_for_remains(client, agent, moved));
+  ASSIGN_OR_RETURN(Remains remains, look_for_remains(client, agent, moved, keeps_disk));
   if (taken.ok() &&
       read_cordon(client.store(), host).value_or(Cordon::kOfAnOperator) != Cordon::kOfAnOperator) {
     return error(Code::kFailedPrecondition, "somebody has lifted its cordon");
@@ -62,6 +70,7 @@ Result<Remains> look_under_cordon(const Client& client, const AgentClient& agent
 // VMs that have yet to get a leg are as a leg that has yet to be admitted, or else was never made.
 std::vector<Migration> legs_of(const api::Drain& drain, const std::string& source, bool watched) {
   std::vector<Migration> legs(drain.legs().begin(), drain.legs().end());
+  legs.insert(legs.end(), drain.saves().begin(), drain.saves().end());
   if (drain.waiting_vms().empty() && !legs.empty()) return legs;
   Migration& rest = legs.emplace_back();
   rest.set_id(drain.id());
@@ -71,6 +80,17 @@ std::vector<Migration> legs_of(const api::Drain& drain, const std::string& sourc
   rest.set_state(Migration::UNKNOWN);
   rest.set_reason(fmt::format("these VMs had yet to leave when {} was last heard from", source));
   return legs;
+}
+
+void add_saves(Report& report, const api::Drain& drain, const Migration& whole) {
+  Json& json = *report.json;
+  json["saves"] = as_json(std::vector(drain.saves().begin(), drain.saves().end()));
+  json["saved_vms"] = Json::array();
+  for (const Migration& save : drain.saves()) {
+    if (save.state() != Migration::COMMITTED) continue;
+    for (const std::string& vm : save.vms()) json["saved_vms"].push_back(vm);
+  }
+  if (whole.state() == Migration::FITS) json["seconds"] = whole.seconds_left();
 }
 
 void add_punctuality(Report& report, const api::Drain& drain, bool dry_run) {
@@ -92,14 +112,17 @@ Report report_drain(const Client& client, const AgentClient& agent, const Wish& 
       legs_of(drain, wish.source, !flags.detach && !stopped_waiting);
   const Migration whole = sum_up(legs);
   Report report = report_move(whole, flags);
-  if (legs.size() > 1) {
+  if (legs.size() > 1 || !drain.saves().empty()) {
     report.text.clear();
     for (const Migration& leg : groups) report.text += report_move(leg, flags).text;
+    for (const Migration& save : drain.saves()) {
+      if (!save.vms().empty() || groups.empty()) report.text += format_save(save);
+    }
     if (!drain.waiting_vms().empty()) {
       report.text += fmt::format("{} had yet to leave; see `caravan migration list --host {}`.\n",
                                  count_of(drain.waiting_vms_size(), "VM"), wish.source);
     }
-    if (whole.state() == Migration::FITS)
+    if (whole.state() == Migration::FITS && legs.size() > 1)
       report.text += "In all it should take about " +
                      format_duration(from_seconds(whole.seconds_left())) + ".\n";
   }
@@ -107,6 +130,7 @@ Report report_drain(const Client& client, const AgentClient& agent, const Wish& 
     (*report.json)["groups"] = as_json(groups);
     report.json->update(as_json(drain.placement()));
   }
+  if (wish.order.to_disk()) add_saves(report, drain, whole);
   if (wish.order.deadline_ms() > 0) add_punctuality(report, drain, flags.dry_run);
   for (const api::Host& host : given.neighbours) {
     std::vector<Migration> there;
@@ -114,14 +138,15 @@ Report report_drain(const Client& client, const AgentClient& agent, const Wish& 
                          [&](const Migration& leg) { return leg.destination() == host.name(); });
     if (!there.empty()) note_tight_fit(client, host, there.back(), report);
   }
-  if (flags.dry_run || report.exit == Exit::kRefused)
+  if ((flags.dry_run || report.exit == Exit::kRefused) && !only_saves(wish.order))
     report.text = format_details(drain.placement()) + report.text;
 
   (*report.json)["source_empty"] = false;
   if (whole.state() == Migration::COMMITTED) {
     const std::vector<std::string> moved(whole.committed_vms().begin(),
                                          whole.committed_vms().end());
-    add_remains(report, look_under_cordon(client, agent, moved, before), wish);
+    add_remains(report, look_under_cordon(client, agent, moved, before, wish.order.to_disk()),
+                wish);
   } else if (before == Cordon::kOfARoll && !flags.dry_run && report.exit != Exit::kRefused) {
     take_cordon(client, wish.source).IgnoreError();  // This report does not call it empty.
   }

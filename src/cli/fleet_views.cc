@@ -172,8 +172,9 @@ std::string format_details(const api::RollForecast& forecast) {
     Row moves;
     for (int i = 0; i < std::min(wave.moves_size(), kMovesShown); ++i) {
       const api::RollForecast::Move& move = wave.moves(i);
+      const char* const nowhere = move.to_disk() ? " to its disk" : " (empty)";
       moves.push_back((move.refill() || move.part() ? "part of " : "") + move.host() +
-                      (move.destination().empty() ? " (empty)" : " to " + move.destination()));
+                      (move.destination().empty() ? nowhere : " to " + move.destination()));
     }
     if (wave.moves_size() > kMovesShown) moves.emplace_back("...");
     waves.push_back({std::to_string(waves.size()),
@@ -235,6 +236,11 @@ std::string format_remains(const std::string& source, const Remains& remains) {
         source + " --force`.\n";
   }
   add("These migrations may yet bring it VMs", remains.migrations);
+  if (remains.empty && !remains.saved_vms.empty()) {
+    return text +
+           fmt::format("{} may be switched off. Its next agent resumes the {} on its disk.\n",
+                       source, count_of(remains.saved_vms.size(), "VM"));
+  }
   return text + source +
          (remains.empty ? " is empty, and may be switched off.\n"
                         : " is not empty, and must not be switched off.\n");

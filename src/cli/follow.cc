@@ -42,9 +42,11 @@ class DrainWatch {
       } else if (!has_more() || !refresh()) {
         break;
       } else if (!next_leg() && has_more()) {
+        show_save();
         std::this_thread::sleep_for(kPollInterval);
       }
     }
+    tell(save_progress_.finish());
     for (Migration& leg : *drain_.mutable_legs()) {
       if (!is_final(leg) && followed_.contains(leg.id())) leg = followed_.at(leg.id());
     }
@@ -80,6 +82,11 @@ class DrainWatch {
     fresh_ = false;
   }
 
+  void show_save() {
+    if (drain_.saves().empty() || is_final(*drain_.saves().rbegin())) return;
+    tell(save_progress_.update(*drain_.saves().rbegin(), Clock::now()));
+  }
+
   bool refresh() {
     constexpr Duration kLookInterval = 250ms;
     Result<api::Drain> now = source_.get_drain(drain_.id());
@@ -101,6 +108,7 @@ class DrainWatch {
   bool hurried_ = drain_.has_deadline();
   Instant next_look_;
   std::string said_;
+  Progress save_progress_ = Progress::for_standard_error();
 };
 
 }  // namespace
@@ -171,7 +179,9 @@ Exit exit_for(const Migration& status) {
 }
 
 Report report_outcome(const Migration& status) {
-  return {as_json(status), format_outcome(status), exit_for(status)};
+  const bool is_save = status.destination().empty() && status.wire_bytes() > 0;
+  return {as_json(status), is_save ? format_save(status) : format_outcome(status),
+          exit_for(status)};
 }
 
 }  // namespace caravan

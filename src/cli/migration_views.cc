@@ -257,6 +257,32 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
   return std::string(absl::StripTrailingAsciiWhitespace(absl::StrJoin(parts, "  ")));
 }
 
+std::string format_save(const Migration& status) {
+  const std::string vms = count_of(status.vms_size(), "VM");
+  if (status.vms().empty()) return "There is nothing to save.\n";
+  switch (status.state()) {
+    case Migration::COMMITTED:
+      return fmt::format("Saved {} in {}: the file has {}, in place of {} without sharing.\n", vms,
+                         format_duration(from_seconds(status.seconds())),
+                         format_bytes(status.wire_bytes()), format_bytes(status.unshared_bytes()));
+    case Migration::FITS:
+      return fmt::format("The disk has room for {}: {} of {} free. It should take about {}.\n", vms,
+                         format_bytes(status.footprint_bytes()),
+                         format_bytes(status.destination_free_bytes()),
+                         format_duration(from_seconds(status.seconds_left())));
+    case Migration::REFUSED:
+      return fmt::format("The save of {} was refused: {}.\n", vms, status.reason());
+    case Migration::ABORTED:
+      return fmt::format("The save of {} was aborted: {}.\nThey run on.\n", vms, status.reason());
+    default:
+      return fmt::format(
+          "The save {0} of {1} has not been seen to end, so do not switch {2} off yet; see "
+          "`caravan "
+          "vm list --host {2}`.\n",
+          status.id(), vms, status.source());
+  }
+}
+
 std::string format_outcome(const Migration& status) {
   switch (status.state()) {
     case Migration::COMMITTED:

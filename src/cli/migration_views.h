@@ -17,5 +17,6 @@ std::string format_progress(const api::Migration& status, size_t bar_cells);
 
 // A few sentences on how it ended, or on how to follow it if it has not.
 std::string format_outcome(const api::Migration& status);
+std::string format_save(const api::Migration& status);  // The same for a leg to the disk.
 
 }  // namespace caravan

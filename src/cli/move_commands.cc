@@ -40,7 +40,7 @@ void add_drain(Program& program) {
   CLI::App& command = add_command(program.root(), "drain", "Cordon a host and move its VMs away",
                                   "caravan drain h1 --dry-run\n"
                                   "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit\n"
-                                  "caravan drain h1 --deadline 30s\n"
+                                  "caravan drain h1 --deadline 30s --to-disk\n"
                                   "caravan drain --selector rack=r7");
   command.footer(
       command.get_footer() +
@@ -66,6 +66,15 @@ void add_drain(Program& program) {
   // then commit one by one, and parted ones share less. See journal/deadline-waves.md.
   add_parsed(command, "--deadline", "TIME", flags.deadline_ms, parse_deadline_ms,
              "The host goes down then: move VMs one by one, by their label `priority`");
+  // This empties a host that has no neighbour with room, at its disk's speed. It is off because the
+  // VMs stop, and a spot host's disk dies with it. Turn it on if the host will be back. See
+  // journal/saves.md, which covers --resume-after too.
+  CLI::Option* const to_disk = command.add_flag(
+      "--to-disk", flags.to_disk,
+      "Save the VMs on the host; with --to, --split or --deadline, those that cannot move");
+  add_parsed(command, "--resume-after", "TIME", flags.resume_after_ms, parse_deadline_ms,
+             "Resume them if the host is still up then, so switch it off sooner")
+      ->needs(to_disk);
   // This lets the other VMs go when one cannot; the gain was not measured. It is off because the
   // host is then not empty. Give it for a VM that is pinned or does not fit. No journal entry
   // discusses it.

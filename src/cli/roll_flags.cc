@@ -95,6 +95,11 @@ void RollFlags::add_to(CLI::App& command) {
       "--window", "WHEN", parse_window,
       [](Options& options, auto& text) { options.set_window(text); },
       "Begin hosts only then, such as 'Mon-Fri 22:00-06:00 Europe/Oslo' (default: always)");
+  // This services hosts that have no neighbour with room. It is off because their VMs are then down
+  // for as long as the hook and the reboot take. See journal/saves.md.
+  command.add_flag_function(
+      "--to-disk", [this](int64_t given) { options_.set_to_disk(given > 0); },
+      "Save VMs that fit nowhere to their host's disk, and resume them when it is back");
   add_restart_flags(command, options_);
   add_migration_flags(command, migration_);
   flags_ = command.get_options();

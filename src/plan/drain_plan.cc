@@ -79,10 +79,19 @@ std::vector<Leg> legs_of(const Split& split) {
 }  // namespace
 
 bool is_one_migration(const api::DrainOrder& order) {
-  return !order.destination().empty() && order.deadline_ms() == 0;
+  return !order.destination().empty() && order.deadline_ms() == 0 && !order.to_disk();
 }
 
-DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& rest, const SiteView& site) {
+bool only_saves(const api::DrainOrder& order) {
+  return order.to_disk() && order.destination().empty() && !order.split() &&
+         order.deadline_ms() == 0;
+}
+
+DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const SiteView& site) {
+  VmNames movable = names_in(all);
+  for (const std::string& vm : order.held()) movable.erase(vm);
+  if (order.to_disk() && (only_saves(order) || movable.empty())) return {};
+  const api::Census rest = order.held().empty() ? all : part_of(all, movable);
   const bool hurried = order.deadline_ms() > 0;
   const bool dry_run = order.options().dry_run();
   const bool may_split = order.split() || hurried;
@@ -100,7 +109,7 @@ DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& rest, cons
   } else if (!fitting.empty()) {
     plan.legs = {leg_for_all(rest, fitting)};
     plan.legs[0].only_choice = !order.split() && fitting.size() == 1 && !site.has(Refusal::kSilent);
-  } else if (hurried) {
+  } else if (hurried || order.to_disk()) {
     plan.legs = place_what_fits(rest, order.priorities(), site);
   }
   const bool has_choice = std::ranges::count_if(site.open_to(rest), takes_vms) > 1;
@@ -113,6 +122,23 @@ DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& rest, cons
       leg.options.set_resume_within_ms(kHurriedResumeWithinMs);
   }
   return plan;
+}
+
+VmNames plan_save(const api::DrainOrder& order, const api::Drain& status, bool moves_over,
+                  Duration elapsed) {
+  if (!order.to_disk()) return {};
+  VmNames vms(status.waiting_vms().begin(), status.waiting_vms().end());
+  if (moves_over && order.options().dry_run())
+    vms.insert(status.vms_late().begin(), status.vms_late().end());
+  if (moves_over) return vms;
+  // A link takes a moment to show its rate. One that has not by then is not counted on.
+  const Duration trial = std::min<Duration>(2s, order.deadline_ms() * 1ms / 4);
+  if (order.deadline_ms() == 0 || order.options().dry_run() || elapsed < trial) return {};
+  for (const auto& [vm, fate] : status.fates()) {
+    if (fate == api::Drain::MOVING) vms.insert(vm);
+  }
+  for (const std::string& vm : status.vms_in_time()) vms.erase(vm);
+  return vms;
 }
 
 // A roll gives these reasons too, so they name each command in full.

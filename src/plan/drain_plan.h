@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "plan/site_view.h"
 #include "proto/drain.pb.h"
 
@@ -32,9 +33,17 @@ struct DrainPlan {
 
 // Whether the order leaves nothing to choose: all VMs go to one host, together.
 bool is_one_migration(const api::DrainOrder& order);
+// Whether the disk is the only target.
+bool only_saves(const api::DrainOrder& order);
 
 // `rest` is the survey of the VMs that have no leg yet.
 DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& rest, const SiteView& site);
+
+// The VMs that go to the disk now. It is the last choice, so it waits for the `moves_over`, unless
+// a deadline would pass meanwhile. `status` is as of `elapsed` after the order. VMs that are still
+// in a leg must be called back first.
+VmNames plan_save(const api::DrainOrder& order, const api::Drain& status, bool moves_over,
+                  Duration elapsed);
 
 // For VMs that a plan has no leg for.
 std::string why_none_fits(const std::string& source, const api::Placement& placement);

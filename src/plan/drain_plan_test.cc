@@ -30,6 +30,35 @@ TEST_F(DrainPlanTest, APlainDrainIsAllOrNone) {
   EXPECT_THAT(legs({host_with("b", 500)}), IsEmpty());
 }
 
+TEST_F(DrainPlanTest, TheDiskAloneTakesAllAndBesideANeighbourOnlyTheRest) {
+  order_.set_to_disk(true);
+  EXPECT_THAT(legs({host_with("b", 0)}), IsEmpty());
+  order_.set_split(true);
+  EXPECT_EQ(legs({host_with("b", 0)}).at(0).vms.size(), 6);
+  EXPECT_LT(legs({host_with("b", 500)}).at(0).vms.size(), 6);
+  order_.add_held("web-2");
+  EXPECT_THAT(legs({host_with("b", 0)}).at(0).vms, testing::Not(testing::Contains("web-2")));
+}
+
+TEST_F(DrainPlanTest, TheDiskWaitsForTheMovesUnlessADeadlineWouldPass) {
+  api::Drain status;
+  status.add_waiting_vms("next");
+  status.add_waiting_vms("last");
+  status.mutable_fates()->insert({{"gone", api::Drain::MOVED}, {"going", api::Drain::MOVING}});
+  EXPECT_THAT(plan_save(order_, status, /*moves_over=*/true, 1h), IsEmpty());
+  order_.set_to_disk(true);
+  EXPECT_THAT(plan_save(order_, status, /*moves_over=*/false, 1h), IsEmpty());
+  EXPECT_THAT(plan_save(order_, status, /*moves_over=*/true, 0s), ElementsAre("last", "next"));
+
+  order_.set_deadline_ms(30'000);
+  EXPECT_THAT(plan_save(order_, status, /*moves_over=*/false, 1s), IsEmpty());
+  EXPECT_THAT(plan_save(order_, status, /*moves_over=*/false, 2s),
+              ElementsAre("going", "last", "next"));
+  status.add_vms_in_time("going");
+  status.add_vms_in_time("next");
+  EXPECT_THAT(plan_save(order_, status, /*moves_over=*/false, 2s), ElementsAre("last"));
+}
+
 TEST_F(DrainPlanTest, AnOfferStandsOnlyWhileNoOtherHostIsClearlyBetter) {
   const uint64_t need = 650 * kPageBytes;
   EXPECT_GT(legs({host_with("b", 0), host_with("c", 0)})[0].least_room_bytes, need);

@@ -95,6 +95,7 @@ Migration sum_up(std::span<const Migration> legs) {
   for (size_t i = 0; i < legs.size(); ++i) {
     const Migration& leg = legs[i];
     add_figures(sum, leg);
+    if (leg.vms().empty() && worst != nullptr) continue;  // It has only closed the host.
     began = began || (leg.state() != Migration::REFUSED && leg.state() != Migration::FITS);
     if (!leg.committed_vms().empty()) destinations.insert(leg.destination());
     if (is_made_good(leg, legs.subspan(i + 1))) continue;

@@ -118,7 +118,7 @@ void Agent::live() {
   host_->self.number = self->number;
   templates_.emplace(*host_, machine_.disk);
   migrations_.emplace(*host_);
-  drains_.emplace(*host_, *migrations_);
+  drains_.emplace(*host_, *migrations_, *saves_);
   SyncLoop loop(*host_);
   TemplateReports template_reports(*host_, *templates_, loop);
   Reconciler reconciler(*host_, loop);

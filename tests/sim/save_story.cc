@@ -93,6 +93,7 @@ class SaveStory {
     if (!host_.agent().serving()) return;
     Names vms = running();
     if (dice_.chance(0.15)) return shut_down(vms);
+    if (dice_.chance(0.3)) return drain(vms);
     std::erase_if(vms, [&](const auto&) { return dice_.chance(0.15); });
     const bool dry_run = dice_.chance(0.05);
     int reports_left = dice_.chance(0.1) ? static_cast<int>(dice_.between(0, 3)) : INT_MAX;
@@ -106,6 +107,34 @@ class SaveStory {
       if (const auto left = find(vm); left && left->is<copy_state::Saved>() && !struck_)
         world_.chronicle.violation("P9: {} is said not to be saved, and does not run", vm);
     }
+  }
+
+  void drain(const Names& vms) {
+    api::DrainOrder order;
+    order.set_to_disk(true);
+    order.set_split(dice_.chance(0.3));
+    if (dice_.chance(0.3)) order.set_destination(neighbour_.name());
+    if (dice_.chance(0.4)) order.set_deadline_ms(dice_.scale(10ms, 10s) / 1ms);
+    if (!vms.empty() && dice_.chance(0.3)) order.add_held(dice_.pick(vms));
+    order.mutable_options()->set_bandwidth_bits_per_s(dice_.scale(2e6, 50e6));
+    Agent& agent = host_.agent();
+    Result<api::Drain> status = order_drain(host_, order, dice_.between(20, 200));
+    if (!status.ok()) return;
+    const auto is_over = [&] {
+      return agent.process().dead ||
+             (status = agent.drains().status(status->id()))->last_leg_started();
+    };
+    if (!world_.await(is_over, 10min, 10ms))
+      world_.chronicle.violation("P10: a drain does not end");
+    for (const std::string& vm : vms) {
+      const auto fate = status->fates().find(vm);
+      const api::Drain::Fate its = fate != status->fates().end() ? fate->second : api::Drain::LOST;
+      if (its == api::Drain::SAVED) note_saved({vm});
+      if (its != api::Drain::SAVED && its != api::Drain::MOVED && !struck_)
+        world_.chronicle.violation("a drain to disk leaves {} out", vm);
+    }
+    if (!status->legs().empty() && !saved_at_.empty())
+      world_.chronicle.reach("a drain moved and saved");
   }
 
   void shut_down(const Names& vms) {

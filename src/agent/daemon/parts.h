@@ -32,7 +32,7 @@ struct Parts {
   Templates templates;
   TemplateReports template_reports;
   TemplateExchange exchange;
-  Drains drains{host, migrations};
+  Drains drains{host, migrations, saves};
   TemplateKeeper template_keeper{host, templates, template_reports, exchange};
 };
 

@@ -81,8 +81,9 @@ std::set<std::string> Service::calls_for_viewers() {
 }
 
 std::set<std::string> Service::calls_for_own_host() {
-  std::set<std::string> calls;
-  for (const char* const name : {"GetHost", "ListVms", "ResumeSaves", "CheckEmpty"})
+  std::set<std::string> calls = {"/caravan.api.Drains/StartDrain", "/caravan.api.Drains/GetDrain"};
+  for (const char* const name :
+       {"GetHost", "ListVms", "ResumeSaves", "CheckEmpty", "WatchMigration", "CancelMigration"})
     calls.insert(fmt::format("/{}/{}", api::Agent::service_full_name(), name));
   return calls;
 }
@@ -502,6 +503,10 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
 grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
                                      Writer<api::Migration>* writer) {
   return serve(context, [&]() -> Status {
+    while (const std::optional<api::Migration> save = parts_->drains.find_save(request->name())) {
+      if (!writer->Write(*save) || is_final(*save)) return ok();
+      std::this_thread::sleep_for(100ms);
+    }
     const auto is_last = [](const auto& status) {
       return is_final(status) || awaits_operator(status);
     };
@@ -519,7 +524,12 @@ grpc::Status Service::CancelMigration(Context* context, const api::Name* request
                                       api::Migration* reply) {
   const grpc::Status outcome = serve_even_late(context, [&]() -> Status {
     const std::string reason = "cancelled by " + caller(context);
+    const std::optional<api::Migration> save = parts_->drains.find_save(request->name());
+    const Certificate* const shown = ApiServer::callers_certificate();
+    if (!save && shown != nullptr && !shown->holder.is_person())
+      return error(Code::kPermissionDenied, "only an operator may cancel a migration");
     parts_->drains.stop_after(request->name(), reason);
+    if (save) return *reply = *save, ok();
     ASSIGN_OR_RETURN(*reply, migrations_->cancel(request->name(), reason));
     return ok();
   });

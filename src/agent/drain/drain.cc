@@ -4,6 +4,7 @@
 
 #include "agent/drain/site.h"
 #include "agent/vms/census.h"
+#include "agent/vms/quarantine.h"
 #include "plan/fate.h"
 #include "plan/placement.h"
 
@@ -37,10 +38,11 @@ void show_as_split(const std::vector<Leg>& legs, api::Placement& placement) {
 
 }  // namespace
 
-Drain::Drain(Host& host, Migrations& migrations, api::DrainOrder order, std::string operator_name,
-             Listener on_leg)
+Drain::Drain(Host& host, Migrations& migrations, Saves& saves, api::DrainOrder order,
+             std::string operator_name, Listener on_leg)
     : host_(host),
       migrations_(migrations),
+      saves_(saves),
       order_(std::move(order)),
       operator_name_(std::move(operator_name)),
       on_leg_(std::move(on_leg)),
@@ -50,17 +52,19 @@ Status Drain::begin() {
   const auto start_first = [&]() -> Status {
     if (!is_one_migration(order_)) {
       close_host();
+      if (order_.to_disk()) disk_.emplace(saves_, order_, operator_name_);
       RETURN_IF_ERROR(look_around());
       plan();
-      if (due_.size() > 1) RETURN_IF_ERROR(check_none_moves());
+      if (due_.size() > 1 || disk_) RETURN_IF_ERROR(check_none_moves());
       while (started_.empty() && !due_.empty()) RETURN_IF_ERROR(start_due());
-      if (!started_.empty() || !waiting_.empty()) return ok();
+      if (!started_.empty() || !waiting_.empty() || disk_) return ok();
     }
     return start({.host = order_.destination(), .only_choice = true, .options = order_.options()});
   };
   Status status = start_first();
   if (!status.ok()) open_host();
-  if (status.ok() && started_.empty()) refuse_the_rest();
+  if (status.ok() && started_.empty())
+    disk_ ? void(use_disk(/*moves_over=*/true)) : refuse_the_rest();
   publish(/*last_leg_started=*/is_one_migration(order_));
   return status;
 }
@@ -76,9 +80,11 @@ void Drain::run() {
     while (may_start()) {
       if (must_plan_) plan();
       if (due_.empty()) break;
-      if (const Status status = start_due(); !status.ok()) stop(message_of(status));
+      const Status status = start_due();
+      if (!status.ok()) disk_ ? due_.clear() : stop(message_of(status));
     }
-    if (std::ranges::all_of(started_, &Started::over)) break;
+    const bool moves_over = std::ranges::all_of(started_, &Started::over);
+    if (!use_disk(moves_over) && moves_over) break;
     publish(/*last_leg_started=*/false);
   }
   refuse_the_rest();
@@ -92,7 +98,8 @@ Status Drain::look_around() {
   const Locked locked(host_.lock);
   for (const std::string& name : staying) RETURN_IF_ERROR(host_.owned(name).status());
   group_ = survey(host_.hypervisor, host_.hypervisor.select([&](const Vm& vm) REQUIRES(host_lock) {
-    return host_.owned(vm.name()).ok() && !staying.contains(vm.name());
+    const bool unsavable = vm.saved || is_quarantined(vm);
+    return host_.owned(vm.name()).ok() && !staying.contains(vm.name()) && !(disk_ && unsavable);
   }));
   waiting_ = names_in(group_);
   if (order_.deadline_ms() > 0) punctuality_.emplace(order_, group_, *site_, ordered_at_);
@@ -124,6 +131,8 @@ void Drain::close_host() {
 }
 
 void Drain::open_host() {
+  if (disk_) saves_made_ = disk_->statuses();
+  disk_.reset();
   const Locked locked(host_.lock);
   if (std::exchange(closed_, false)) host_.drains.erase(host_.drains.find(order_.id()));
 }
@@ -208,7 +217,7 @@ void Drain::take_back(const Migration& leg) {
 
 // A plan waits for the answers to the last, and the others of a plan for the first to be on record.
 bool Drain::may_start() const {
-  if (waiting_.empty() || why_stopped()) return false;
+  if (waiting_.empty() || why_stopped() || (disk_ && !must_plan_ && due_.empty())) return false;
   return std::ranges::none_of(started_, [&](const Started& each) {
     if (each.over) return false;
     if (one_by_one_) return !each.overtaken && each.last.state() != Migration::RELEASING;
@@ -280,7 +289,7 @@ api::StartMigrationRequest Drain::request_for(const Leg& leg) const {
   request.set_destination(leg.host);
   request.set_skip_if_silent(!leg.only_choice);
   request.set_drain(leg.vms.empty() ||
-                    (std::ssize(leg.vms) == group_.guests_size() && !punctuality_));
+                    (std::ssize(leg.vms) == group_.guests_size() && !punctuality_ && !disk_));
   request.set_part_of_drain(!request.drain());
   if (request.drain()) {
     *request.mutable_vms() = order_.staying();
@@ -295,6 +304,37 @@ api::StartMigrationRequest Drain::request_for(const Leg& leg) const {
   }
   *request.mutable_provisos() = provisos_for(order_, host_.name(), leg, /*first=*/offers_ == 0);
   return request;
+}
+
+// Returns whether the disk has work. The first leg is always made, since it closes the host.
+bool Drain::use_disk(bool moves_over) {
+  if (!disk_) return false;
+  const std::optional<std::string> stopped = why_stopped();
+  if (stopped) disk_->cancel(*stopped);
+  publish(/*last_leg_started=*/false, /*judges=*/moves_over);
+  const VmNames chosen = plan_save(order_, status(), moves_over, host_.lock.now() - ordered_at_);
+  for (const std::string& vm : chosen) {
+    const bool is_free = waiting_.erase(vm) > 0 || order_.options().dry_run();
+    if (is_free && given_to_disk_.insert(vm).second) for_disk_.insert(vm);
+    must_plan_ |= is_free && !due_.empty();
+  }
+  for (const Started& started : started_) {
+    const auto is_chosen = [&](const std::string& vm) { return chosen.contains(vm); };
+    if (!started.over && std::ranges::any_of(started.last.vms(), is_chosen))
+      started.outbound->cancel("it would miss the deadline, so its VMs are saved");
+  }
+  if (disk_->busy()) return true;
+  if (stopped) waiting_.merge(for_disk_);
+  const bool closes =
+      moves_over && disk_->statuses().empty() && (started_.empty() || !order_.options().dry_run());
+  if (stopped || (for_disk_.empty() && !closes)) return false;
+  const std::string id = offers_++ == 0 ? order_.id() : migration_id(host_.platform.fresh_seed());
+  {
+    const MutexLock lock(mutex_);
+    leg_ids_.insert(id);
+  }
+  disk_->start(id, std::exchange(for_disk_, {}));
+  return true;
 }
 
 // A refusal that no destination had to give. It is recorded like any other. For VMs that have been
@@ -343,7 +383,7 @@ bool Drain::has_leg(const std::string& migration) const {
   return leg_ids_.contains(migration);
 }
 
-void Drain::publish(bool last_leg_started) {
+void Drain::publish(bool last_leg_started, bool judges) {
   api::Drain status;
   status.set_id(order_.id());
   status.set_last_leg_started(last_leg_started);
@@ -363,7 +403,13 @@ void Drain::publish(bool last_leg_started) {
       admitted.push_back(started.leg);
   }
   if (admitted.size() > 1) show_as_split(admitted, *status.mutable_placement());
-  if (punctuality_) punctuality_->judge(admitted, host_.lock.now(), status);
+  const std::vector<Migration> saves = disk_ ? disk_->statuses() : saves_made_;
+  status.mutable_saves()->Assign(saves.begin(), saves.end());
+  status.mutable_waiting_vms()->Add(for_disk_.begin(), for_disk_.end());
+  if (std::ranges::count(saves, Migration::ADMITTING, &Migration::state) > 0)
+    status.set_placed(false);
+  if (punctuality_)
+    punctuality_->judge(admitted, host_.lock.now(), last_leg_started || judges, status);
   const MutexLock lock(mutex_);
   status_ = std::move(status);
   outbounds_ = std::move(outbounds);
@@ -379,6 +425,11 @@ api::Drain Drain::status() const {
   }
   for (const auto& [vm, fate] : fates_of(std::vector(status.legs().begin(), status.legs().end())))
     (*status.mutable_fates())[vm] = fate;
+  for (const Migration& save : status.saves()) {
+    for (const std::string& vm : save.vms())
+      (*status.mutable_fates())[vm] =
+          save.state() == Migration::COMMITTED ? api::Drain::SAVED : api::Drain::AT_HOME;
+  }
   for (const std::string& vm : status.waiting_vms())
     (*status.mutable_fates())[vm] = api::Drain::AT_HOME;
   return status;

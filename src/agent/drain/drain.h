@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/drain/disk_legs.h"
 #include "agent/drain/punctuality.h"
 #include "agent/migrations/migrations.h"
 #include "plan/drain_plan.h"
@@ -19,8 +20,8 @@ class Drain {
   // Is told of each leg as it starts, and must not block.
   using Listener = std::function<void(const api::Migration&, const api::MigrationOptions&)>;
 
-  Drain(Host& host, Migrations& migrations, api::DrainOrder order, std::string operator_name,
-        Listener on_leg);
+  Drain(Host& host, Migrations& migrations, Saves& saves, api::DrainOrder order,
+        std::string operator_name, Listener on_leg);
 
   // Starts the first leg. If that fails, nothing has changed. Otherwise `run` must follow, which
   // returns once no further leg can start.
@@ -58,12 +59,14 @@ class Drain {
   Status start_due();
   Status start(Leg leg);
   api::StartMigrationRequest request_for(const Leg& leg) const;
+  bool use_disk(bool moves_over);
   void refuse_the_rest();
   std::optional<std::string> why_stopped() const;
-  void publish(bool last_leg_started);
+  void publish(bool last_leg_started, bool judges = false);
 
   Host& host_;
   Migrations& migrations_;
+  Saves& saves_;
   const api::DrainOrder order_;
   const std::string operator_name_;
   const Listener on_leg_;
@@ -74,6 +77,10 @@ class Drain {
   api::Census group_;
   std::optional<SiteView> site_;
   std::optional<Punctuality> punctuality_;
+  std::optional<DiskLegs> disk_;
+  std::vector<api::Migration> saves_made_;  // Once that is gone.
+  VmNames given_to_disk_;
+  VmNames for_disk_;       // Those of them whose save has yet to start.
   VmNames waiting_;        // They have no leg that is under way or has moved them.
   std::deque<Leg> due_;    // For some of those.
   bool must_plan_ = true;  // Something has failed since `due_` was planned.

@@ -16,6 +16,8 @@ Status check(const api::DrainOrder& order) {
     return invalid("a drain's id is m- and twelve hexadecimal digits");
   if (order.deadline_ms() > uint64_t{365 * 24h / 1ms})
     return invalid("a deadline can be at most a year away");
+  if (order.resume_after_ms() > uint64_t{365 * 24h / 1ms})
+    return invalid("saved VMs can resume after at most a year");
   return check_options(order.options());
 }
 
@@ -51,8 +53,8 @@ Result<api::Drain> Drains::start(api::DrainOrder order, const std::string& opera
     }
     end_migrations_in_the_way(host_, migrations_, order, reason);
   }
-  const auto drain = std::make_shared<Drain>(host_, migrations_, std::move(order), operator_name,
-                                             std::move(on_leg));
+  const auto drain = std::make_shared<Drain>(host_, migrations_, saves_, std::move(order),
+                                             operator_name, std::move(on_leg));
   if (const MutexLock lock(mutex_); !drains_.try_emplace(id, drain).second)
     return error(Code::kAlreadyExists, "the id '{}' has been used before", id);
   if (Status begun = drain->begin(); !begun.ok()) {
@@ -76,6 +78,17 @@ Result<api::Drain> Drains::status(const std::string& id) const {
   const MutexLock lock(mutex_);
   if (const auto found = drains_.find(id); found != drains_.end()) return found->second->status();
   return error(Code::kNotFound, "the agent of {} knows of no drain '{}'", host_.name(), id);
+}
+
+std::optional<api::Migration> Drains::find_save(const std::string& id) const {
+  const MutexLock lock(mutex_);
+  for (const auto& drain : drains_ | std::views::values) {
+    if (!drain->has_leg(id)) continue;
+    const api::Drain status = drain->status();
+    const auto save = std::ranges::find(status.saves(), id, &api::Migration::id);
+    if (save != status.saves().end()) return *save;
+  }
+  return std::nullopt;
 }
 
 void Drains::stop_after(const std::string& migration, const std::string& reason) {

@@ -12,11 +12,13 @@ namespace caravan {
 // Call its methods without the lock.
 class Drains {
  public:
-  Drains(Host& host, Migrations& migrations) : host_(host), migrations_(migrations) {}
+  Drains(Host& host, Migrations& migrations, Saves& saves)
+      : host_(host), migrations_(migrations), saves_(saves) {}
 
   Result<api::Drain> start(api::DrainOrder order, const std::string& operator_name,
                            Drain::Listener on_leg);
   Result<api::Drain> status(const std::string& id) const;
+  std::optional<api::Migration> find_save(const std::string& id) const;
   // The drain that has this leg, if any, starts no other.
   void stop_after(const std::string& migration, const std::string& reason);
   bool any_running() const { return running_ > 0; }
@@ -24,6 +26,7 @@ class Drains {
  private:
   Host& host_;
   Migrations& migrations_;
+  Saves& saves_;
   std::atomic<int> running_ = 0;
   mutable Mutex mutex_;
   std::map<std::string, std::shared_ptr<Drain>> drains_ GUARDED_BY(mutex_);

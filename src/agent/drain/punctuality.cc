@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "plan/fate.h"
 #include "registry/records/entries.h"
 
 namespace caravan {
@@ -44,15 +45,25 @@ std::vector<WaveLoad> Punctuality::loads(const std::vector<Leg>& admitted,
   return waves;
 }
 
-void Punctuality::judge(const std::vector<Leg>& admitted, Instant now, api::Drain& status) const {
+void Punctuality::judge(const std::vector<Leg>& admitted, Instant now, bool moves_over,
+                        api::Drain& status) {
   const bool dry_run = order_.options().dry_run();
-  if (!status.last_leg_started() && (dry_run || bytes_per_s_ == 0)) return;
+  if (!moves_over && status.saves().empty() && (dry_run || bytes_per_s_ == 0)) return;
   std::vector<WaveLoad> waves = loads(admitted, status);
   for (WaveLoad& wave : waves) {
     wave.bytes_per_s = bytes_per_s_;
     wave.round_trip = round_trip_;
   }
-  const VmNames punctual = in_time(waves, dry_run ? order_.deadline_ms() * 1ms : deadline_ - now);
+  const Duration left = dry_run ? order_.deadline_ms() * 1ms : deadline_ - now;
+  VmNames punctual = in_time(waves, left);
+  for (const api::Migration& save : status.saves()) {
+    const api::Migration::State state = save.state();
+    if (state == api::Migration::ADMITTING || verdict_on(save) == Resolution::kRefused ||
+        state == api::Migration::ABORTED || from_seconds(save.seconds_left()) > left)
+      continue;
+    (state == api::Migration::COMMITTED ? moved_in_time_ : punctual)
+        .insert(save.vms().begin(), save.vms().end());
+  }
   for (const api::Census::Guest& guest : group_.guests()) {
     const std::string& vm = guest.name();
     *(punctual.contains(vm) || moved_in_time_.contains(vm) ? status.add_vms_in_time()

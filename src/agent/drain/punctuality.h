@@ -24,7 +24,7 @@ class Punctuality {
   void expect(const std::vector<Leg>& waves, const SiteView& site);
   void follow(const api::Migration& leg, Instant now);
   // Fills in `vms_in_time` and `vms_late`.
-  void judge(const std::vector<Leg>& admitted, Instant now, api::Drain& status) const;
+  void judge(const std::vector<Leg>& admitted, Instant now, bool moves_over, api::Drain& status);
 
  private:
   std::vector<WaveLoad> loads(const std::vector<Leg>& admitted, const api::Drain& status) const;
@@ -36,7 +36,7 @@ class Punctuality {
   std::vector<WaveLoad> expected_;
   double bytes_per_s_ = 0;
   Duration round_trip_{};
-  VmNames moved_in_time_;
+  VmNames moved_in_time_;  // Or saved.
 };
 
 }  // namespace caravan

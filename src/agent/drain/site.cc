@@ -15,7 +15,7 @@ Result<SiteView> view_site(Host& host, const api::DrainOrder& order) {
       hosts.emplace_back().set_name(order.destination());
       hosts.back().set_memory_cap_bytes(kAnyCap);
     }
-  } else if (!order.has_site()) {
+  } else if (!order.has_site() && !only_saves(order)) {
     return invalid("name a destination, or give the neighbours as `site`");
   }
   for (const api::Host& each : hosts) RETURN_IF_ERROR(check_name("host", each.name()));

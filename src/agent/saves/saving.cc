@@ -3,8 +3,6 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "agent/saves/save_writer.h"
 #include "agent/vms/quarantine.h"
 
@@ -40,7 +38,7 @@ class Saving {
     std::optional<Saves::Hold> hold;
     if (!order_.dry_run) hold.emplace(saves_);
     Status saved = choose_group();
-    if (saved.ok()) {
+    if (saved.ok() && !group_.empty()) {
       for (const auto& vm : group_) vm->activity = Activity::kSaving;
       saved = write_and_commit(progress);
       for (const auto& vm : group_) vm->activity = Activity::kNone;
@@ -71,7 +69,7 @@ class Saving {
       }
       group_.push_back(vm);
     }
-    return group_.empty() ? invalid("there is no VM to save") : ok();
+    return ok();
   }
 
   Status write_and_commit(const SaveProgress& progress) REQUIRES(host_lock) {
@@ -124,7 +122,7 @@ class Saving {
     status_.set_seconds_left(
         status_.state() == Migration::FITS ? status_.seconds() + status_.seconds_left() : 0);
     status_.set_seconds(to_seconds(host_.lock.now() - began_));
-    if (order_.dry_run) return;
+    if (order_.dry_run || order_.vms.empty()) return;
     const std::string what = fmt::format("{} VMs", status_.vms_size());
     spdlog::log(saved.ok() ? spdlog::level::info : spdlog::level::warn, "save={} {} are {}",
                 order_.id, what, saved.ok() ? "saved" : "not saved: " + status_.reason());
@@ -192,13 +190,14 @@ void save_all_that_can_be(Saves& saves) {
   const Locked locked(host.lock);
   const Saves::Hold hold(saves);
   saves.keep_saved(std::nullopt);
-  std::set<std::string> tried;
+  const auto is_being_saved = [](const Vm& vm) { return vm.activity == Activity::kSaving; };
   for (const Duration patience : {3s, 30s}) {
     host.lock.wait_until(
         [&]() REQUIRES(host_lock) { return host.hypervisor.select(is_busy).empty(); }, patience);
-    save_most_of(saves, names_of(host.hypervisor.select([&](const Vm& vm) {
-                   return is_ready(vm) && tried.insert(vm.name()).second;
-                 })));
+    save_most_of(saves, names_of(host.hypervisor.select(is_ready)));
+    host.lock.wait_until(  // For a drain's.
+        [&]() REQUIRES(host_lock) { return host.hypervisor.select(is_being_saved).empty(); },
+        Duration::max());
   }
   const Names left = names_of(host.hypervisor.select([](const Vm& vm) {
     return vm.whole() && !vm.saved && !vm.is<copy_state::Arriving, copy_state::Saved>();

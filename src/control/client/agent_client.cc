@@ -590,6 +590,7 @@ Status AgentClient::start(const Call& call, const std::string& id, bool dry_run,
   RETURN_IF_ERROR(connect());
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + limit);
+  if (direct_) context.AddMetadata(kDirectCall, "1");
   const grpc::Status status = call(context);
   if (status.ok()) return ok();
   if (!is_silence(status) || dry_run) return explain(status);

@@ -15,8 +15,8 @@ class NoStore final : public Store {
  private:
   static Status refusal() {
     return invalid(
-        "this needs a member, so leave --agent out; it serves `host show`, `vm list` and `vm "
-        "resume`");
+        "this needs a member, so leave --agent out; it serves `host show`, `vm list`, `vm resume`, "
+        "`migration show`, `watch` and `cancel`, and `drain --to-disk`");
   }
 };
 

@@ -175,6 +175,11 @@ Result<std::vector<api::Migration>> list_migrations(const Client& client,
 }
 
 Result<api::Migration> show_migration(const Client& client, const std::string& id) {
+  if (api::Migration status; client.is_direct()) {
+    const auto take = [&](const api::Migration& first) { return status = first, false; };
+    RETURN_IF_ERROR(client.direct_agent().sample_migration(id, take));
+    return status;
+  }
   ASSIGN_OR_RETURN(const MigrationEntry entry, find_migration(client.registry(), id));
   const api::Migration status = current_status(client, entry);
   return entry.open ? status : with_quarantine_checked(client, status);

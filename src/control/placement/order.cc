@@ -85,6 +85,7 @@ Result<api::Drain> send_order(const Client& client, const AgentClient& agent, co
   if (const int64_t time_ms = static_cast<int64_t>(order.deadline_ms()); time_ms > 0)
     order.set_deadline_ms(std::max<int64_t>(1, time_ms - (Clock::now() - wish.since) / 1ms));
   Result<api::Drain> started = agent.start_drain(order);
+  if (order.to_disk()) return started;  // A save asks no registry, so nothing can call it off.
   RETURN_IF_ERROR(call_off_if_unsettled(client, agent, order.id(), started.status()));
   return started;
 }
@@ -98,6 +99,26 @@ api::Drain await_placement(const AgentClient& agent, api::Drain drain, const Giv
     drain = *std::move(now);
   }
   return drain;
+}
+
+Result<GivenOrder> order_save(const Client& client, const AgentClient& agent, const Wish& wish,
+                              api::DrainOrder order) {
+  order.clear_destination();
+  order.clear_split();
+  order.clear_deadline_ms();
+  ASSIGN_OR_RETURN(api::Drain drain, send_order(client, agent, wish, std::move(order)));
+  return GivenOrder{await_placement(agent, std::move(drain), wish.given_up)};
+}
+
+// They are left to the disk. Returns whether there were any.
+bool hold_back(const Bindings& movers, api::DrainOrder& order, api::StartMigrationRequest& whole) {
+  const int before = order.held_size();
+  for (const Binding& binding : movers) {
+    if (binding.kind != api::Rule::STAY) continue;
+    order.add_held(binding.vm);
+    whole.add_vms(binding.vm);
+  }
+  return order.held_size() > before;
 }
 
 api::Drain drain_of(Migration leg) {
@@ -132,13 +153,14 @@ Result<GivenOrder> give_order(const Client& client, const Wish& wish) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(wish.source));
   // All that can take long comes before the last look at the turns and at the caller.
   ASSIGN_OR_RETURN(const api::Host source, agent.get_host());
-  const api::StartMigrationRequest whole = request_to_drain(
+  api::StartMigrationRequest whole = request_to_drain(
       wish.order.destination(), {wish.order.staying().begin(), wish.order.staying().end()},
       wish.order.options());
   api::StartMigrationRequest of_the_living = whole;
-  RETURN_IF_ERROR(forget_lost(client, wish.source, of_the_living));
+  if (!client.is_direct()) RETURN_IF_ERROR(forget_lost(client, wish.source, of_the_living));
   api::DrainOrder order = wish.order;
   *order.mutable_staying() = of_the_living.vms();
+  if (only_saves(order)) return order_save(client, agent, wish, order);
   if (order.deadline_ms() > 0) RETURN_IF_ERROR(add_priorities(client, wish.source, order));
   GivenOrder given;
   ASSIGN_OR_RETURN(given.neighbours, find_targets(client, wish, source));
@@ -154,6 +176,8 @@ Result<GivenOrder> give_order(const Client& client, const Wish& wish) {
     }
     if (const std::string obstacle = clearance.obstacle_to(order.destination());
         !obstacle.empty()) {
+      if (order.to_disk() && hold_back(clearance.movers, order, whole)) continue;
+      if (order.to_disk()) return order_save(client, agent, wish, order);
       ASSIGN_OR_RETURN(Migration refusal, refuse_by_rule(client, wish.source, whole, obstacle));
       return GivenOrder{drain_of(std::move(refusal))};
     }
@@ -165,7 +189,7 @@ Result<GivenOrder> give_order(const Client& client, const Wish& wish) {
     add_rules(cleared, wish.source, clearance, given.neighbours);
     ASSIGN_OR_RETURN(given.drain, send_order(client, agent, wish, std::move(cleared)));
     if (order.options().dry_run()) clearance.source_turn.reset();  // It gets no record.
-    if (given.drain.legs().empty())
+    if (given.drain.legs().empty() && !order.to_disk())
       return error(Code::kInternal, "{} has started no leg", wish.source);
     if (!is_one_migration(order)) {
       given.drain = await_placement(agent, std::move(given.drain), wish.given_up);
@@ -177,6 +201,7 @@ Result<GivenOrder> give_order(const Client& client, const Wish& wish) {
     }
     const auto is_refused = [](const Migration& leg) { return leg.state() == Migration::REFUSED; };
     if (std::ranges::all_of(given.drain.legs(), is_refused) && given.drain.last_leg_started() &&
+        given.drain.saves().empty() &&
         !(clearance.is_current(client.store()).value_or(true) && clearance.stands().value_or(true)))
       continue;
     clearance.source_turn.reset();

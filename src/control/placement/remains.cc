@@ -68,24 +68,27 @@ void account_for(const Client& client, const std::vector<std::string>& absent, R
 
 // The registry can only add to what the agent says, so it need not answer.
 Result<Remains> look_once(const Client& client, const AgentClient& agent,
-                          const std::vector<std::string>& moved) {
+                          const std::vector<std::string>& moved, bool keeps_disk) {
   using Names = std::vector<std::string>;
   const Result<Names> inbound = inbound_migrations(client, agent.host());
   const Result<Names> recorded = inbound.ok() ? recorded_vms(client, agent.host(), moved) : Names();
   ASSIGN_OR_RETURN(const AgentClient::Vms held, agent.list_vms({}));
   if (inbound.ok() && lags_a_commit(client, held))
     return error(Code::kUnavailable, "it has yet to free its copies of VMs that have moved");
-  ASSIGN_OR_RETURN(const api::Emptiness said, agent.check_empty());
+  ASSIGN_OR_RETURN(const api::Emptiness said, agent.check_empty(keeps_disk));
 
   Remains remains{.vms = {said.vms().begin(), said.vms().end()},
                   .migrations = inbound.value_or(Names()),
-                  .templates = {said.unsaved_templates().begin(), said.unsaved_templates().end()}};
+                  .templates = {said.unsaved_templates().begin(), said.unsaved_templates().end()},
+                  .saved_vms = {said.saved_vms().begin(), said.saved_vms().end()}};
   remains.empty = said.empty() && remains.migrations.empty();
   for (const std::string& id : said.inbound_migrations()) {
     if (std::ranges::count(remains.migrations, id) == 0) remains.migrations.push_back(id);
   }
   Names absent = recorded.value_or(Names());
-  std::erase_if(absent, [&](const auto& vm) { return std::ranges::count(remains.vms, vm) > 0; });
+  std::erase_if(absent, [&](const auto& vm) {
+    return std::ranges::count(remains.vms, vm) + std::ranges::count(remains.saved_vms, vm) > 0;
+  });
   account_for(client, absent, remains);
   return remains;
 }
@@ -106,10 +109,10 @@ Result<std::vector<std::string>> migrations_bound_for(const Client& client,
 }
 
 Result<Remains> look_for_remains(const Client& client, const AgentClient& agent,
-                                 const std::vector<std::string>& moved) {
+                                 const std::vector<std::string>& moved, bool keeps_disk) {
   constexpr Duration kCatchUpTime = 5s;
   for (const Instant began = Clock::now();; std::this_thread::sleep_for(100ms)) {
-    Result<Remains> remains = look_once(client, agent, moved);
+    Result<Remains> remains = look_once(client, agent, moved, keeps_disk);
     if (!absl::IsUnavailable(remains.status()) || Clock::now() - began > kCatchUpTime)
       return remains;
   }

@@ -245,7 +245,10 @@ class DryRun {
       shown.set_tight(leg.tight);
       shown.set_part(plan.legs.size() > 1);
     }
-    return plan.legs.empty() ? why_stranded(view, plan) : ok();
+    Status placed = plan.legs.empty() ? why_stranded(view, plan) : ok();
+    if (!absl::IsResourceExhausted(placed) || !roll_.options().to_disk()) return placed;
+    add_move(step, {name}).set_to_disk(true);
+    return ok();
   }
 
   static void note_doubling(Site& site, const std::string& source, const std::string& destination) {

@@ -22,6 +22,7 @@
 #include "control/roll/roll.h"
 #include "control/roll/roll_store.h"
 #include "control/roll/schedule.h"
+#include "registry/records/entries.h"
 #include "registry/records/keys.h"
 #include "registry/records/template_tag.h"
 #include "registry/records/validation.h"
@@ -99,6 +100,15 @@ bool has_restarted(const api::RollHost& host, const api::HostCheck& check, int64
                              since_end < kRebootBeginsMs ? since_end : since_start);
 }
 
+Result<std::vector<std::string>> saved_vms(const AgentClient& agent) {
+  ASSIGN_OR_RETURN(const AgentClient::Vms vms, agent.list_vms({}));
+  std::vector<std::string> names;
+  for (const api::Vm& vm : vms) {
+    if (vm.has_save()) names.push_back(vm.name());
+  }
+  return names;
+}
+
 }  // namespace
 
 // The roll's hosts were chosen by the labels in etcd, which others than the host can write.
@@ -171,7 +181,7 @@ Status HostTask::empty_host() const {
 Status HostTask::check_empty() const {
   RETURN_IF_ERROR(count_vms_when_quiet().status());
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
-  ASSIGN_OR_RETURN(const Remains remains, look_for_remains(client, agent));
+  ASSIGN_OR_RETURN(const Remains remains, look_for_remains(client, agent, {}, options().to_disk()));
   if (remains.empty) return ok();
   if (!remains.templates.empty()) {
     return error(Code::kFailedPrecondition,
@@ -202,8 +212,51 @@ Status HostTask::check_in_charge() const {
 }
 
 Status HostTask::drain() const {
-  if (host.destination().empty()) return scatter();
-  return send_away(request_to_drain(host.destination(), {}, options().migration()));
+  if (options().to_disk()) {
+    ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
+    ASSIGN_OR_RETURN(const std::vector<std::string> saved, saved_vms(agent));
+    if (!saved.empty()) return save();  // An earlier attempt has got so far.
+  }
+  if (!host.destination().empty())
+    return send_away(request_to_drain(host.destination(), {}, options().migration()));
+  const Status scattered = scatter();
+  return absl::IsResourceExhausted(scattered) && options().to_disk() ? save() : scattered;
+}
+
+Status HostTask::save() const {
+  RETURN_IF_ERROR(check_in_charge());
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
+  Wish wish{host.name()};
+  wish.order.set_to_disk(true);
+  ASSIGN_OR_RETURN(GivenOrder given, give_order(client, wish));
+  const auto is_saving = [](const api::Drain& drain) {
+    return !drain.last_leg_started() ||
+           std::ranges::any_of(drain.saves(), [](const auto& each) { return !is_final(each); });
+  };
+  for (Poll poll; is_saving(given.drain); poll.pause()) {
+    ASSIGN_OR_RETURN(given.drain, agent.get_drain(given.drain.id()));
+  }
+  for (const api::Migration& each : given.drain.saves()) {
+    if (each.state() != api::Migration::COMMITTED)
+      return error(Code::kFailedPrecondition, "its VMs were not saved: {}", each.reason());
+  }
+  // No hook will follow, so nothing else would resume them.
+  if (Status wanted = check_in_charge(); absl::IsCancelled(wanted)) {
+    resume_vms(agent).IgnoreError();
+    return wanted;
+  }
+  return ok();
+}
+
+// An agent that has restarted has begun by itself. A hook that wipes the disk must halt the roll.
+Status HostTask::resume_vms(const AgentClient& agent) const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> saved, saved_vms(agent));
+  if (!saved.empty()) RETURN_IF_ERROR(agent.resume_saves(saved, /*force=*/false).status());
+  ASSIGN_OR_RETURN(const Remains remains, look_for_remains(client, agent));
+  if (remains.lost_vms.empty() && remains.unknown_vms.empty()) return ok();
+  return error(Code::kDataLoss, "it lacks {}; see `caravan vm list --host {}`",
+               (remains.lost_vms.empty() ? remains.unknown_vms : remains.lost_vms).front(),
+               host.name());
 }
 
 // One group at a time, so that the roll's record names the one migration that may be under way.
@@ -294,6 +347,10 @@ Result<std::string> HostTask::look_for_return(const api::RollOptions& ordered,
   }
   if (!check->problems().empty())
     return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
+  if (const Status resumed = ordered.to_disk() ? resume_vms(agent) : ok(); !resumed.ok()) {
+    if (absl::IsUnavailable(resumed)) return "its VMs have not resumed";
+    return error(Code::kDataLoss, "it is back, but {}", message_of(resumed));
+  }
   if (!ordered.exec().empty()) note_return(agent);
   return "";
 }

@@ -43,6 +43,8 @@ struct HostTask {
   void note_return(const AgentClient& agent) const;
   Status drain() const;
   Status scatter() const;
+  Status save() const;
+  Status resume_vms(const AgentClient& agent) const;
   Status send_away(const api::StartMigrationRequest& request) const;
   Status take_in() const;
   Status move(const std::vector<std::string>& vms, const std::string& from,

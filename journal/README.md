@@ -93,6 +93,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | [clients-stay-on-the-source.md](clients-stay-on-the-source.md) | Why a lent VM's requests are forwarded, and what becomes of them at the commit |
 | [bug-clients-swamp-a-loan.md](bug-clients-swamp-a-loan.md), [bug-late-take-back.md](bug-late-take-back.md) | Clients that ask for more than a loan carries; a take-back that came a second late |
 | [bug-rate-of-a-dead-link.md](bug-rate-of-a-dead-link.md) | A rate of sending that outlived its link |
+| [saves.md](saves.md) | Saving a host to its disk, and resuming it once |
+| [rebalance.md](rebalance.md) | Evening a site out |
 | [switching-off.md](switching-off.md) | Who may say that a host can be switched off |
 | [unreadable-templates.md](unreadable-templates.md) | Why a failed read of a template is no verdict |
 | [checks-of-rolls-and-the-loan.md](checks-of-rolls-and-the-loan.md) | What independent checks of rolls, placement and the new loan ran and found |
@@ -110,7 +112,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [lending-real-guests.md](lending-real-guests.md), [disks.md](disks.md) | Loans and turns of QEMU guests; cloud images, overlays and stopped VMs |
 | [frames-as-requests.md](frames-as-requests.md) | How a QEMU guest is lent through the clients' queue |
 | [deadline.md](deadline.md) | The order, waves, forecast and neighbours of a drain with a deadline |
-| [roll-without-a-spare.md](roll-without-a-spare.md), [rebalance.md](rebalance.md) | Rolling a full site, and evening a site out |
+| [roll-without-a-spare.md](roll-without-a-spare.md) | Rolling a full site |
 | [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |
 | [crowd.md](crowd.md) | What each guest of a crowd costs |
 | [streams.md](streams.md) | Streams without the host's lock |
@@ -119,7 +121,6 @@ The independent checks, testers and reviews that the entries name were AI models
 | [lineage.md](lineage.md) | Private pages cross as differences from their template |
 | [differences.md](differences.md) | Small writes go back as lines |
 | [prepared-copy.md](prepared-copy.md) | A copy that is kept in step for a later drain |
-| [saves.md](saves.md) | Saving a host to its disk, and resuming it once |
 | [moving-disks.md](moving-disks.md) | A disk as more pages, its log on loan, and the commit under power cuts |
 | [local.md](local.md) | A drain without the centre |
 | [joining.md](joining.md) | Tokens, renewal by the members, and the drainer |

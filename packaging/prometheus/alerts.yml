@@ -86,6 +86,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is up, and {{ $value }} of its VMs are still saved."
 
+      - alert: CaravanAuditFailed
+        expr: increase(caravan_failed_audits_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A migration from {{ $labels.instance }} has failed its audit."
+
+      # A host that never had a neighbour is no news.
+      - alert: CaravanSiteCannotLoseAHost
+        expr: |
+          min by (site) (caravan_fleet_host_can_be_emptied) == 0
+          and count by (site) (caravan_fleet_host_can_be_emptied) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A host at site '{{ $labels.site }}' fits on none of its neighbours."
+
       - alert: CaravanFramesLeaked
         expr: caravan_frames_leaked > 0
         for: 5m

@@ -203,3 +203,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a, state: saved}
             exp_annotations: {summary: "a is up, and 40 of its VMs are still saved."}
+
+  - name: a failed audit raises an alert at once
+    interval: 1m
+    input_series:
+      - {series: 'caravan_failed_audits_total{instance="a"}', values: 0 0 1 1}
+      - {series: 'caravan_failed_audits_total{instance="b"}', values: 0x3}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CaravanAuditFailed
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: A migration from a has failed its audit.}
+
+  - name: a full site raises an alert, and a lone host does not
+    interval: 1m
+    input_series:
+      - {series: 'caravan_fleet_host_can_be_emptied{host="a", site="oslo"}', values: 0x70}
+      - {series: 'caravan_fleet_host_can_be_emptied{host="b", site="oslo"}', values: 1x70}
+      - {series: 'caravan_fleet_host_can_be_emptied{host="c", site="lima"}', values: 0x70}
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: CaravanSiteCannotLoseAHost
+        exp_alerts:
+          - exp_labels: {severity: warning, site: oslo}
+            exp_annotations: {summary: "A host at site 'oslo' fits on none of its neighbours."}

@@ -108,6 +108,16 @@ def test_a_cordon_is_a_metric(cluster, http, web):
     assert cordons == ['fleet_cordon_info{host="b",by="operator",reason="fans"}']
 
 
+def test_a_metric_says_whether_a_host_can_be_emptied(cluster, fleet, web):
+    fleet.add_site("oslo", full=1, spares=1)
+    fits = 'fleet_host_can_be_emptied{host="oslo0",site="oslo"}'
+    size = fits.replace("can_be_emptied", "drain_bytes")
+    wait_until(lambda: metrics(web.address)[size] > MIB, "the VMs to be published")
+    assert metrics(web.address)[fits] == 1
+    cluster.cli("host", "cordon", "oslo1")
+    assert metrics(web.address)[fits] == 0
+
+
 def test_prometheus_follows_a_roll(cluster, fleet, web, tmp_path):
     fleet.add_site("oslo", full=0, spares=3)
     held = fleet.hold("oslo1")

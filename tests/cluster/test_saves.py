@@ -139,7 +139,11 @@ def test_a_damaged_save_never_runs(cluster, herd):
     (file,) = files(a)
     sound = file.read_bytes()
     middle = len(sound) // 2 // 4096 * 4096
-    for damaged in (sound[:middle], sound[:middle] + b"damaged!" + sound[middle + 8 :]):
+    # In more than a template's blocks, which a resume skips once the host has that template.
+    spotted = bytearray(sound)
+    for offset in range(middle // 2, middle * 3 // 2, 65536):
+        spotted[offset] ^= 1
+    for damaged in (sound[:middle], spotted):
         file.write_bytes(damaged)
         a.start()
         wait_for(cluster, ("a", "lost"))

@@ -100,9 +100,10 @@ def test_a_roll_saves_the_vms_that_fit_nowhere_and_resumes_them(cluster, fleet):
     assert {host.show()["state"] for host in cluster.hosts.values()} == {"ready"}
 
 
-def test_a_roll_halts_if_its_hook_destroys_a_save(cluster):
+def test_a_roll_fails_a_host_whose_save_its_hook_has_destroyed(cluster):
     a = cluster.add_host("a")
-    apply_herd(cluster, size="4MiB", count=2)
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    cluster.cli("vm", "create", "till", "--host", "a", "--template", "t")
     hook = f"truncate -s 4096 {a.state_dir}/a.saves/*.save"
     roll = cluster.cli("fleet", "roll", "--to-disk", "--exec", hook, "--no-restart", expect=None)
-    assert roll["state"] == "halted" and "it is back, but" in str(roll)
+    assert roll["state"] == "incomplete" and "it is back, but" in str(roll)

@@ -62,6 +62,8 @@ void add_guests_costs(Scrape& scrape, const MigrationTotals& totals) {
                  totals.fault_requests);
   scrape.counter("shared_frames_resent_total", "Shared frames that arrived twice. Always 0.",
                  totals.shared_frames_resent);
+  scrape.counter("failed_audits_total", "Migrations whose audit found a difference. Always 0.",
+                 totals.failed_audits);
 
   auto& stalls = scrape.histogram("worst_stall_seconds", "Each migration's longest handover.");
   const auto& bounds = MigrationTotals::kStallBoundsSeconds;

@@ -23,6 +23,7 @@ struct MigrationTotals {
     faults += status.faults();
     fault_requests += status.fault_requests();
     shared_frames_resent += status.shared_frames_resent();
+    if (!status.mismatches().empty()) ++failed_audits;
 
     const double stall = status.stall_ms().max() / 1e3;
     if (!is_final(status) || stall == 0) return;
@@ -38,6 +39,7 @@ struct MigrationTotals {
   uint64_t faults = 0;
   uint64_t fault_requests = 0;
   uint64_t shared_frames_resent = 0;
+  uint64_t failed_audits = 0;
   // The worst stall of each that has ended.
   std::array<uint64_t, kStallBoundsSeconds.size() + 1> stalls{};
   double stall_seconds = 0;

@@ -1,5 +1,5 @@
 caravan_library(web
-  USES caravan::http caravan::json caravan::registry caravan::fleet_proto PkgConfig::prometheus)
+  USES caravan::http caravan::json caravan::plan caravan::fleet_proto PkgConfig::prometheus)
 
 # The files of web/ become string literals, so that the program needs nothing beside it.
 file(GLOB files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)

@@ -1,10 +1,39 @@
 #include "agent/web/fleet_metrics.h"
 
 #include <algorithm>
+#include <map>
 
+#include "base/ids.h"
 #include "base/json/json.h"
+#include "plan/placement.h"
 
 namespace caravan {
+namespace {
+
+// Only the roomiest few are tried, so that a site of thousands costs no more than a sort.
+void add_site(Scrape& scrape, std::vector<const api::Host*>& site) {
+  constexpr size_t kTried = 8;
+  std::ranges::sort(site, std::greater(), [](const api::Host* host) {
+    const uint64_t taken = host->frames_used() + host->frames_reserved();
+    return std::pair(takes_vms(*host), host->memory_cap_bytes() / kPageBytes - taken);
+  });
+  for (const api::Host* const host : site) {
+    if (host->state() == api::Host::UNREACHABLE) continue;
+    const api::Census group = estimate_footprint(*host);
+    const auto takes_it = [&](const api::Host* other) {
+      return other != host && assess(group, *other).fits();
+    };
+    const bool fits =
+        host->vms() == 0 || std::ranges::any_of(site | std::views::take(kTried), takes_it);
+    const Scrape::Labels labels = {{"host", host->name()}, {"site", site_of(*host)}};
+    scrape.gauge("fleet_host_can_be_emptied", "Whether one neighbour has room for all its VMs.",
+                 fits ? 1 : 0, labels);
+    scrape.gauge("fleet_host_drain_bytes", "The most that a drain of it would have to move.",
+                 host->vms() == 0 ? 0 : host->frames_used() * kPageBytes, labels);
+  }
+}
+
+}  // namespace
 
 void add_hosts(Scrape& scrape, const std::vector<api::Host>& hosts) {
   for (const auto state :
@@ -19,6 +48,10 @@ void add_hosts(Scrape& scrape, const std::vector<api::Host>& hosts) {
         "fleet_cordon_info", "1 for each host that is cordoned, even if it is down.", 1,
         {{"host", host.name()}, {"by", host.cordoned_by()}, {"reason", host.cordon_reason()}});
   }
+  const Neighbourhoods neighbourhoods(hosts);
+  std::map<Neighbourhoods::Key, std::vector<const api::Host*>> sites;
+  for (const api::Host& host : hosts) sites[neighbourhoods.of(host)].push_back(&host);
+  for (auto& site : sites | std::views::values) add_site(scrape, site);
 }
 
 void add_rolls(Scrape& scrape, const std::vector<api::Roll>& rolls) {

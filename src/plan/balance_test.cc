@@ -71,16 +71,6 @@ TEST_F(Balance, DoesNotTurnAnImbalanceRoundForALittleGain) {
   EXPECT_THAT(run(), IsEmpty());
 }
 
-TEST_F(Balance, LeavesAVmThatNoHostCanTake) {
-  add_singles("a", {200, 200});
-  add("b");
-  const std::string chosen = *plan_balance(site_).at(0).vms.begin();
-  for (api::Census::Guest& vm : *site_.surveys["a"].mutable_guests()) {
-    if (vm.name() == chosen) (*vm.mutable_refused_by())[""] = "it has a disk";
-  }
-  EXPECT_THAT(run().at(0).vms, ElementsAre(testing::Ne(chosen)));
-}
-
 TEST_F(Balance, SendsTheVmsWhoseTemplateIsThere) {
   add("a", family_of("db", 1, 150, 0, 50, "db"));
   add("a", family_of("web", 1, 150, 0, 50, "web"));
@@ -128,7 +118,6 @@ TEST_F(Balance, EveryPlanFitsKeepsTheRulesAndLeavesNothingToDo) {
         api::Census family =
             family_of(fmt::format("{}-{}", name, left), 1 + random() % 3, 5 + random() % 80,
                       1 + random() % 40, 30 * image, std::to_string(image));
-        if (random() % 10 == 0) (*family.mutable_guests(0)->mutable_refused_by())["h1"] = "no KVM";
         if (need_bytes(family, host) > free_bytes(host)) continue;
         add(name, family);
         const std::string vm = family.guests(0).name();

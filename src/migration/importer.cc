@@ -129,9 +129,7 @@ bool Importer::work() {
 // Building.
 
 bool Importer::build_some() {
-  // Each new process must close the claims of the others that are being started, and the kernel
-  // takes time for that in proportion to the host's guests. See journal/crowd.md.
-  constexpr uint32_t kMostLaunching = 3;
+  constexpr uint32_t kMostLaunching = 4;  // The other workers install maps.
   if (maps_.has_work()) {
     destination_.wake(Duty::kWork);
     const std::vector<wire::Map> maps = maps_.take();

@@ -178,7 +178,8 @@ Result<Fd> open_guest_log(const AgentOptions& options) {
 Result<Spawner> make_spawner(const AgentOptions& options, const HostClaim& claim) {
   remember_badge(options, claim.badge());
   ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
-  return Spawner{guest_program(), claim, std::move(log)};
+  ASSIGN_OR_RETURN(Launcher launcher, Launcher::start());
+  return Spawner{guest_program(), claim, std::move(log), std::move(launcher)};
 }
 
 // Any other failure says nothing of the file.

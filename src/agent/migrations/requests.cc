@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "agent/host/fault_points.h"
 
@@ -137,10 +138,9 @@ class Answerer {
   }
 
   Guests among(const Round& round, const auto& names) const {
+    const std::set<std::string_view> named(names.begin(), names.end());
     Guests guests = round.guests;
-    std::erase_if(guests, [&](GuestIndex guest) {
-      return std::ranges::find(names, terms_.name(guest)) == names.end();
-    });
+    std::erase_if(guests, [&](GuestIndex guest) { return !named.contains(terms_.name(guest)); });
     return guests;
   }
 

@@ -155,8 +155,9 @@ void FreeList::age() {
 }
 
 bool FreeList::trim_some() {
-  // A system call costs about as much as giving back this many frames.
-  constexpr uint32_t kCallCost = 16;
+  // A system call walks every guest's mapping of the arena. Among a few hundred, it costs as much
+  // as giving back this many frames.
+  constexpr uint32_t kCallCost = 256;
   constexpr uint32_t kSliceFrames = 512;
 
   for (uint32_t spent = 0; surplus_ > 0 && spent < kSliceFrames;) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/random.h"
+#include "hypervisor/process/abi/guest_region.h"
 
 namespace caravan {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 constexpr int64_t kPlaces = int64_t{1} << 32;
 constexpr int64_t kHosts = int64_t{1} << 30;
 constexpr int64_t kMarks = int64_t{1} << 31;  // Their ranges come after those of all hosts.
+// The square root of the largest group, so that no file has more locks than another.
+constexpr long kCohortSize = 64;
+constexpr const char* kCohortName = "caravan-cohort";
 
 int64_t agents_byte_of(const std::string& badge) {
   return HostClaim::tag_of(badge) * (1 + kPlaces);
@@ -55,6 +59,24 @@ Result<std::optional<int64_t>> find_lock(const Fd& file, int64_t first, int64_t 
 Result<bool> locked_by_others(const Fd& file, int64_t first, int64_t end) {
   ASSIGN_OR_RETURN(const std::optional<int64_t> byte, find_lock(file, first, end));
   return byte.has_value();
+}
+
+Result<HostClaim::Place> place_of(int file) {
+  struct stat status {};
+  if (::fstat(file, &status) != 0) return os_error("cannot identify a VM's shared memory");
+  return static_cast<HostClaim::Place>(status.st_ino);
+}
+
+// Whether others have locked any but the known ones of the places that begin at this byte.
+Result<bool> locked_beyond(const Fd& file, int64_t places,
+                           const std::set<HostClaim::Place>& known) {
+  int64_t first = places;
+  for (const HostClaim::Place place : known) {
+    ASSIGN_OR_RETURN(const bool shared, locked_by_others(file, first, places + place));
+    if (shared) return true;
+    first = places + place + 1;
+  }
+  return locked_by_others(file, first, places + kPlaces);
 }
 
 // Each lock is of one byte.
@@ -101,10 +123,35 @@ Result<std::set<HostClaim::Tag>> HostClaim::tags_under(const Marks& marks) {
   return tags;
 }
 
-Result<HostClaim::Place> HostClaim::place_of(int region_file) {
-  struct stat status {};
-  if (::fstat(region_file, &status) != 0) return os_error("cannot identify a VM's shared memory");
-  return static_cast<Place>(status.st_ino);
+Result<HostClaim::Place> HostClaim::Known::add(pid_t guest) {
+  const auto path_of = [&](int number) { return fmt::format("/proc/{}/fd/{}", guest, number); };
+  ASSIGN_OR_RETURN(const Fd region, open_file(path_of(kRegionFd), O_PATH));
+  ASSIGN_OR_RETURN(const Place own, place_of(region.get()));
+  std::error_code failure;
+  const std::string name = std::filesystem::read_symlink(path_of(kClaimFd), failure);
+  if (failure && failure.value() != ENOENT)
+    return with_errno(failure.value(), "cannot look at " + path_of(kClaimFd));
+  if (!name.starts_with(fmt::format("/memfd:{}", kCohortName)))
+    return cohorts_.try_emplace(own).first->first;
+
+  ASSIGN_OR_RETURN(Fd file, open_file(path_of(kClaimFd), O_RDONLY));
+  ASSIGN_OR_RETURN(const Place place, place_of(file.get()));
+  Members& members = cohorts_[place];
+  members.file = std::move(file);
+  members.places.insert(own);
+  return place;
+}
+
+Result<std::set<HostClaim::Place>> HostClaim::Known::places() const {
+  std::set<Place> places;
+  for (const auto& [place, members] : cohorts_) {
+    if (members.file) {
+      ASSIGN_OR_RETURN(const bool more, locked_beyond(members.file, 0, members.places));
+      if (more) continue;
+    }
+    places.insert(place);
+  }
+  return places;
 }
 
 Result<HostClaim> HostClaim::take(const std::string& badge, const std::filesystem::path& folder,
@@ -122,52 +169,66 @@ Result<HostClaim> HostClaim::take(const std::string& badge, const std::filesyste
   return claim;
 }
 
-Result<HostClaim::Share> HostClaim::share_for(int region_file) const {
-  ASSIGN_OR_RETURN(const Place place, place_of(region_file));
-  ASSIGN_OR_RETURN(Fd file, open_common_file());
-  const int64_t byte = agents_byte_ + 1 + place;
-  RETURN_IF_ERROR(lock(file, byte));
-  Share share;
-  share.own.push_back(std::move(file));
-  if (Result<Fd> folder = open_folder(folder_); folder.ok() && lock(*folder, byte).ok())
-    share.own.push_back(*std::move(folder));
-  if (!network_) return share;
-  ASSIGN_OR_RETURN(Fd network, open_network_file());
-  RETURN_IF_ERROR(lock(network, byte));
-  ASSIGN_OR_RETURN(share.marks, hold_marks());
-  share.own.push_back(std::move(network));
-  return share;
+struct HostClaim::Cohort {
+  Fd file;
+  std::vector<Fd> locks;
+};
+
+std::vector<int> HostClaim::Share::descriptors() const {
+  std::vector<int> all = {own.get()};
+  for (const Fd& each : cohort->locks) all.push_back(each.get());
+  return all;
 }
 
-Result<std::shared_ptr<const Fd>> HostClaim::hold_marks() const {
-  HeldMarks& held = *held_marks_;
-  const MutexLock holding(held.mutex);
-  if (std::shared_ptr<const Fd> file = held.file.lock()) return file;
+Result<HostClaim::Share> HostClaim::share_for(int region_file) const {
+  ASSIGN_OR_RETURN(const Place place, place_of(region_file));
+  ASSIGN_OR_RETURN(std::shared_ptr<const Cohort> cohort, join_cohort());
+  ASSIGN_OR_RETURN(Fd own,
+                   open_file(fmt::format("/proc/self/fd/{}", cohort->file.get()), O_RDONLY));
+  RETURN_IF_ERROR(lock(own, place));
+  return Share{std::move(own), std::move(cohort)};
+}
+
+Result<std::shared_ptr<const HostClaim::Cohort>> HostClaim::join_cohort() const {
+  Cohorts& cohorts = *cohorts_;
+  const MutexLock holding(cohorts.mutex);
+  std::erase_if(cohorts.all, [](const auto& cohort) { return cohort.expired(); });
+  for (const std::weak_ptr<const Cohort>& cohort : cohorts.all) {
+    if (cohort.use_count() >= kCohortSize) continue;
+    if (std::shared_ptr<const Cohort> joined = cohort.lock()) return joined;
+  }
+  ASSIGN_OR_RETURN(Cohort made, make_cohort());
+  auto cohort = std::make_shared<const Cohort>(std::move(made));
+  cohorts.all.push_back(cohort);
+  return cohort;
+}
+
+Result<HostClaim::Cohort> HostClaim::make_cohort() const {
+  Cohort cohort;
+  ASSIGN_OR_RETURN(cohort.file, create_memory_file(kCohortName, 0));
+  ASSIGN_OR_RETURN(const Place place, place_of(cohort.file.get()));
+  const int64_t byte = agents_byte_ + 1 + place;
+  ASSIGN_OR_RETURN(Fd common, open_common_file());
+  RETURN_IF_ERROR(lock(common, byte));
+  cohort.locks.push_back(std::move(common));
+  if (Result<Fd> folder = open_folder(folder_); folder.ok() && lock(*folder, byte).ok())
+    cohort.locks.push_back(*std::move(folder));
+  if (!network_) return cohort;
   ASSIGN_OR_RETURN(Fd network, open_network_file());
+  RETURN_IF_ERROR(lock(network, byte));
   for (const std::string& mark : marks_)
     RETURN_IF_ERROR(lock(network, first_byte_of(mark) + tag_of(badge_)));
   if (!address_.empty()) RETURN_IF_ERROR(lock(network, first_byte_of(address_) + tag_of(badge_)));
-  auto file = std::make_shared<const Fd>(std::move(network));
-  held.file = file;
-  return file;
+  cohort.locks.push_back(std::move(network));
+  return cohort;
 }
 
 Result<bool> HostClaim::shared_beyond(const std::set<Place>& known) const {
+  const int64_t first = agents_byte_ + 1;
   const Result<Fd> folder = open_folder(folder_);
-  if (folder.ok() && shared_beyond(known, *folder).value_or(false)) return true;
-  if (network_ && shared_beyond(known, network_).value_or(false)) return true;
-  return shared_beyond(known, file_);
-}
-
-Result<bool> HostClaim::shared_beyond(const std::set<Place>& known, const Fd& file) const {
-  const int64_t places = agents_byte_ + 1;
-  int64_t first = places;
-  for (const Place place : known) {
-    ASSIGN_OR_RETURN(const bool shared, locked_by_others(file, first, places + place));
-    if (shared) return true;
-    first = places + place + 1;
-  }
-  return locked_by_others(file, first, places + kPlaces);
+  if (folder.ok() && locked_beyond(*folder, first, known).value_or(false)) return true;
+  if (network_ && locked_beyond(network_, first, known).value_or(false)) return true;
+  return locked_beyond(file_, first, known);
 }
 
 std::set<HostClaim::Place> HostClaim::places_of_strangers() const {

@@ -7,6 +7,10 @@
 // first byte. Before it starts a guest it locks another, which the process inherits and holds until
 // it has exited. So a process counts from before it can be recognised until after its last write.
 //
+// The kernel walks all of a file's locks whenever one is taken or a descriptor is closed. So a
+// *cohort* of guests inherit the same lock, and each has its own in a file of that cohort, which is
+// reached through any of them. A guest that 0.2.0 started has its own in the common file.
+//
 // For the sake of an agent that is started in another user namespace, the same bytes are locked in
 // the file of the network namespace, and a guest's in the state folder too, where that can be done.
 //
@@ -16,6 +20,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -30,9 +35,24 @@ namespace caravan {
 // An agent's claim to a host, of which there is one at a time. Thread-safe.
 class HostClaim {
  public:
-  // Which byte is a guest's. It follows from the file of its region.
+  // Which byte is a cohort's or a guest's. It follows from the cohort's file, or the region's.
   using Place = uint32_t;
-  static Result<Place> place_of(int region_file);
+
+  // The processes that have been recognised, by the shares that they hold.
+  class Known {
+   public:
+    // Returns the place that stands for it in the claim.
+    Result<Place> add(pid_t guest);
+    // The places that no other process has a share in.
+    Result<std::set<Place>> places() const;
+
+   private:
+    struct Members {
+      Fd file;  // Empty for a guest that is in no cohort.
+      std::set<Place> places;
+    };
+    std::map<Place, Members> cohorts_;
+  };
 
   using Marks = std::vector<std::string>;
   // Which byte of a mark is a badge's.
@@ -49,12 +69,12 @@ class HostClaim {
   // Later guests bear this mark too, which outlasts the host's name and so finds none to adopt.
   // Call it before other threads use the claim.
   void set_address(std::string mark) { address_ = std::move(mark); }
-  // The descriptors that a guest's process must inherit.
+  struct Cohort;
   struct Share {
-    std::vector<Fd> own;
-    // All guests inherit the same, since the kernel goes through all of a file's locks whenever
-    // one is taken or a descriptor closed. Keep it while the guest lives. It may be null.
-    std::shared_ptr<const Fd> marks;
+    Fd own;
+    std::shared_ptr<const Cohort> cohort;  // Keep it while the guest lives, for others to join.
+    // What the guest's process must inherit, from kClaimFd on.
+    std::vector<int> descriptors() const;
   };
   Result<Share> share_for(int region_file) const;
   // Whether any process holds a share for another place than these.
@@ -65,20 +85,20 @@ class HostClaim {
   Result<std::set<Place>> places_of_abandoned() const;
 
  private:
-  struct HeldMarks {
+  struct Cohorts {
     Mutex mutex;
-    std::weak_ptr<const Fd> file GUARDED_BY(mutex);
+    std::vector<std::weak_ptr<const Cohort>> all GUARDED_BY(mutex);
   };
 
   HostClaim(std::string badge, std::filesystem::path folder, Marks marks, Fd file);
-  Result<bool> shared_beyond(const std::set<Place>& known, const Fd& file) const;
-  Result<std::shared_ptr<const Fd>> hold_marks() const;
+  Result<std::shared_ptr<const Cohort>> join_cohort() const;
+  Result<Cohort> make_cohort() const;
 
   std::string badge_;
   std::filesystem::path folder_;
   Marks marks_;
   std::string address_;
-  std::unique_ptr<HeldMarks> held_marks_ = std::make_unique<HeldMarks>();
+  std::unique_ptr<Cohorts> cohorts_ = std::make_unique<Cohorts>();
   Fd file_;
   Fd network_;  // Empty if it cannot be locked.
   int64_t agents_byte_;

@@ -25,13 +25,13 @@ void reset_doorbell(uint64_t event) {
 
 class Process final : public GuestProcess {
  public:
-  Process(HostLock& lock, std::shared_ptr<GuestHandles> handles, Endpoint address)
-      : lock_(lock), handles_(std::move(handles)), address_(address) {}
+  Process(Ringer& ringer, std::shared_ptr<GuestHandles> handles, Endpoint address)
+      : ringer_(ringer), handles_(std::move(handles)), address_(address) {}
 
   // A handover rings several times, and one ring after the last change is enough.
   void ring() override {
     if (ring_due_->exchange(true)) return;
-    lock_.on_release([handles = handles_, due = ring_due_] {
+    ringer_.on_release([handles = handles_, due = ring_due_] {
       *due = false;
       handles->to_guest.ring();
     });
@@ -42,7 +42,7 @@ class Process final : public GuestProcess {
   Endpoint address() const override { return address_; }
 
  private:
-  HostLock& lock_;
+  Ringer& ringer_;
   std::shared_ptr<GuestHandles> handles_;
   Endpoint address_;
   const std::shared_ptr<std::atomic<bool>> ring_due_ = std::make_shared<std::atomic<bool>>();
@@ -117,12 +117,11 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
                                   from_guest.fd(),
                                   listener.get(),
                                   agent.fd()};
-  for (const Fd& part : share.own) descriptors.push_back(part.get());
-  if (share.marks) descriptors.push_back(share.marks->get());
+  std::ranges::copy(share.descriptors(), std::back_inserter(descriptors));
   ASSIGN_OR_RETURN(ProcessHandle process,
                    spawner_.spawn(kind_of(vm.execution().boot()).command(), {"--vm", vm.name()},
                                   std::move(descriptors)));
-  return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest), share.marks};
+  return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest), share.cohort};
 }
 
 Result<std::unique_ptr<GuestProcess>> GuestProcesses::watch(
@@ -139,7 +138,7 @@ Result<std::unique_ptr<GuestProcess>> GuestProcesses::watch(
     return failure;
   }
   watched_[key] = {vm, handles, std::move(port)};
-  return std::make_unique<Process>(lock_, handles, address);
+  return std::make_unique<Process>(ringer_, handles, address);
 }
 
 void GuestProcesses::serve(Hypervisor& hypervisor) {

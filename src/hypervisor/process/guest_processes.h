@@ -8,6 +8,7 @@
 #include "hypervisor/process/abi/doorbell.h"
 #include "hypervisor/process/backend.h"
 #include "hypervisor/process/guest_ports.h"
+#include "hypervisor/process/ringer.h"
 #include "hypervisor/process/spawner.h"
 
 namespace caravan {
@@ -17,7 +18,7 @@ struct GuestHandles {
   ProcessHandle process;
   Doorbell to_guest;
   Doorbell from_guest;
-  std::shared_ptr<const Fd> marks;  // Kept for the next guest to inherit.
+  std::shared_ptr<const HostClaim::Cohort> cohort;
 };
 
 struct Orphans;
@@ -55,6 +56,7 @@ class GuestProcesses final : public ProcessBackend {
   const Arena& arena_;
   const Spawner& spawner_;
   GuestPorts& ports_;
+  Ringer ringer_{lock_};
   Fd epoll_;
   std::map<uint64_t, Watched> watched_ GUARDED_BY(host_lock);
   uint32_t next_key_ GUARDED_BY(host_lock) = 0;

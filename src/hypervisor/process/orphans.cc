@@ -184,22 +184,24 @@ class Scan {
     if (region_status.st_uid != ::geteuid()) return ok();
     ASSIGN_OR_RETURN(Fd region_file, reopen(pid, kRegionFd));
     ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::map(std::move(region_file)));
-    ASSIGN_OR_RETURN(const HostClaim::Place place, HostClaim::place_of(region.fd()));
     if (AgentArea::of(region).metadata.standing != Standing::kGone) {
       ASSIGN_OR_RETURN(const struct stat file, status_of(pid, kLedgerFd));
       if (file.st_uid != ::geteuid()) return ok();
       ASSIGN_OR_RETURN(Fd to_guest, reopen(pid, kGuestDoorbellFd));
       ASSIGN_OR_RETURN(Fd from_guest, reopen(pid, kAgentDoorbellFd));
+      RETURN_IF_ERROR(known_.add(pid).status());
       found_.push_back(
           {{std::make_shared<GuestRegion>(std::move(region)),
             {std::move(process), Doorbell(std::move(to_guest)), Doorbell(std::move(from_guest))}},
            {file.st_dev, file.st_ino}});
-    } else if (!region.control().gate.stopped()) {
+      return ok();
+    }
+    RETURN_IF_ERROR(known_.add(pid).status());
+    if (!region.control().gate.stopped()) {
       process.kill();  // It could yet write to frames that are about to be reused.
     } else if (holds_a_file(pid, kFramesFd)) {
       leavers.push_back(std::move(process));
     }
-    places_.insert(place);
     return ok();
   }
 
@@ -231,7 +233,8 @@ class Scan {
   }
 
   Status check_complete() const {
-    ASSIGN_OR_RETURN(const bool more, claim_.shared_beyond(places_));
+    ASSIGN_OR_RETURN(const std::set<HostClaim::Place> places, known_.places());
+    ASSIGN_OR_RETURN(const bool more, claim_.shared_beyond(places));
     if (!more) return ok();
     return error(
         Code::kInternal,
@@ -242,7 +245,7 @@ class Scan {
   const HostClaim& claim_;
   const Search& search_;
   std::vector<Found> found_;
-  std::set<HostClaim::Place> places_;
+  HostClaim::Known known_;
 };
 
 void kill_sweepers(const std::string& badge) {
@@ -368,23 +371,25 @@ struct Stranger {
 };
 
 // A guest of another host that has not left, and has one of the `places` or else `belongs`. Each
-// place whose process is found is taken out.
+// place whose processes are all found is taken out.
 Result<std::optional<Stranger>> find_stranger(
     const HostClaim& claim, std::set<HostClaim::Place>& places,
     const std::function<bool(pid_t, const std::string& badge)>& belongs) {
+  HostClaim::Known known;
   ASSIGN_OR_RETURN(const std::vector<pid_t> processes, all_processes());
   for (const pid_t pid : processes) {
     ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
     if (words.size() < 5 || words[1] != "--agent" || words[2] == claim.badge() ||
         words[3] != "--vm")
       continue;
-    const Result<struct stat> region = status_of(pid, kRegionFd);
-    if (!region.ok()) continue;
-    const bool counts =
-        places.erase(static_cast<HostClaim::Place>(region->st_ino)) > 0 || belongs(pid, words[2]);
+    if (!status_of(pid, kRegionFd).ok()) continue;
+    const Result<HostClaim::Place> place = known.add(pid);
+    const bool counts = (place.ok() && places.contains(*place)) || belongs(pid, words[2]);
     if (counts && !has_left(pid) && status_of(pid, kRegionFd).ok())
       return Stranger{words[2].substr(0, words[2].rfind('-')), words[4]};
   }
+  ASSIGN_OR_RETURN(const std::set<HostClaim::Place> found, known.places());
+  for (const HostClaim::Place place : found) places.erase(place);
   return std::nullopt;
 }
 

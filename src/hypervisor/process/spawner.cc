@@ -46,7 +46,7 @@ Result<ProcessHandle> Spawner::spawn(std::vector<std::string> command,
   command.insert(command.begin() + 1, {"--agent", claim.badge()});
   descriptors.insert(descriptors.begin(),
                      {SpawnOptions::kDevNull, SpawnOptions::kDevNull, log.get()});
-  ASSIGN_OR_RETURN(const int pid, caravan::spawn(std::move(command), {std::move(descriptors)}));
+  ASSIGN_OR_RETURN(const int pid, launcher.spawn(std::move(command), std::move(descriptors)));
   Result<ProcessHandle> process = ProcessHandle::open(pid);
   if (!process.ok()) {
     ::kill(pid, SIGKILL);

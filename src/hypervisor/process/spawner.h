@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/status.h"
 #include "hypervisor/process/claim.h"
+#include "hypervisor/process/launcher.h"
 
 namespace caravan {
 
@@ -34,6 +35,7 @@ struct Spawner {
   std::filesystem::path program;
   const HostClaim& claim;
   Fd log;
+  Launcher launcher;
 
   // The process gets `descriptors` under the numbers 3, 4 and so on. It stays in our process group,
   // so that a signal to the group is a crash or a freeze of the whole host.

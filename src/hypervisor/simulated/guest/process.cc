@@ -72,6 +72,9 @@ class EventLoop {
   Instant let_go_of_arena(Instant now) {
     constexpr Duration kTurn = 200us;
     constexpr Duration kRest = 1ms;
+    constexpr Duration kTimeForClients = 200ms;  // Those of the whole group are sent on first.
+    retired_at_ = std::min(retired_at_, now);
+    if (now < retired_at_ + kTimeForClients) return retired_at_ + kTimeForClients;
     do {
       if (!arena_->unmap_some()) arena_.reset();
     } while (arena_ && Clock::now() - now < kTurn);
@@ -178,6 +181,7 @@ class EventLoop {
   Instant now_{};             // Of the latest Guest::run, or of the one that is about to begin.
   Instant none_waited_at_{};  // To be accepted.
   Instant accept_at_{};
+  Instant retired_at_ = kNever;
   std::map<int, ClientSocket> clients_;  // By socket.
   std::set<int> busy_;  // Those that may have something to do. Any other waits for an event.
 };

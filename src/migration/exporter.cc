@@ -153,11 +153,13 @@ void Exporter::harvest(policy::Staging staging) {
   if (!linked() || paused_) return throttle(std::nullopt);
   // The first harvest finds all that was written since the survey, and may take several ticks.
   const Instant deadline = source_.now() + policy::kHarvestTime;
-  for (size_t left = group_.size(); left > 0 && source_.now() < deadline; --left) {
+  rota_.advance(group_.size());
+  for (size_t left = group_.size(); left > 0; --left) {
     const GuestIndex guest{static_cast<uint32_t>(harvests_++ % group_.size())};
-    if (place_of(protocol_.loan(guest)) != policy::Place::kHome) continue;
+    if (place_of(protocol_.loan(guest)) != policy::Place::kHome || !looks_at(guest)) continue;
     const uint32_t fresh = sender_.harvest(guest, stale_);
     if (throttle_) throttle_->charge(guest, fresh);
+    if (source_.now() >= deadline) break;
   }
   measure(staging);
   recalls_ = planner_->review(situation_);
@@ -165,6 +167,12 @@ void Exporter::harvest(policy::Staging staging) {
   throttle(protocol_.state().facts.trouble || waiting_ ? std::nullopt
                                                        : planner_->ration(situation_));
   send_stale();
+}
+
+// In a crowd, those that write less than a page in a tick take turns, unless they are rationed.
+bool Exporter::looks_at(GuestIndex guest) const {
+  return rota_.is_turn_of(guest) || throttle_ ||
+         situation_.guests[guest].writes_per_s * to_seconds(kTickInterval) >= 1;
 }
 
 void Exporter::measure(policy::Staging staging) {
@@ -183,16 +191,15 @@ void Exporter::measure(policy::Staging staging) {
   situation_.shares_left = sender_.shares_left();
   situation_.pages_sent = sender_.counts().pages_sent;
   for (const GuestIndex guest : group_.indexes()) {
+    Guest& meters = guests_[guest];
+    follow(guest);
+    if (lent(guest)) meters.time_away += situation_.watched - last_watched;
+    if (!looks_at(guest) && last_watched > 0s) continue;
     const Vm& vm = *group_[guest];
     policy::GuestFigures& figures = situation_.guests[guest];
-    follow(guest);
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
-    Guest& meters = guests_[guest];
-    if (lent(guest)) {
-      meters.time_away += situation_.watched - last_watched;
-      continue;
-    }
+    if (lent(guest)) continue;
     meters.writes.sample(vm.memory().pages_dirtied(), now - meters.time_away);
     meters.resends.sample(sender_.backlog(guest).rejoined(), now - meters.time_away);
     figures.writes_per_s = meters.writes.per_second();

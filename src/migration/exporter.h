@@ -5,6 +5,7 @@
 
 #include "base/meters.h"
 #include "migration/brake.h"
+#include "migration/loan/rota.h"
 #include "migration/participant.h"
 #include "migration/policy/growth_watch.h"
 #include "migration/policy/link_gauge.h"
@@ -105,6 +106,7 @@ class Exporter {
   wire::Growth growth(GuestIndex guest) const;
   void end_dry_run_if_due();
 
+  bool looks_at(GuestIndex guest) const;
   void measure(policy::Staging staging);
   double writes_per_s(const policy::Guests& guests) const {
     return situation_.total(&policy::GuestFigures::writes_per_s, guests);
@@ -156,6 +158,7 @@ class Exporter {
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
   uint64_t shared_fetches_ = 0;
   uint64_t harvests_ = 0;
+  Rota rota_;
 };
 
 }  // namespace caravan

@@ -41,7 +41,13 @@ void Borrower::tick(wire::Heartbeat& heartbeat) {
   heartbeat.set_backlogged(!std::exchange(has_idled_, idle_));
   send_last_replies();
   const Instant now = destination_.now();
-  for (const GuestIndex guest : lent_) queue_if_due(guest, now);
+  rota_.advance(lent_.size());
+  for (const GuestIndex guest : lent_) {
+    if (!rota_.is_turn_of(guest)) continue;
+    queue_if_due(guest, now);
+    if (!lends_few()) to_credit_.push_back(guest);
+  }
+  if (!lends_few()) share_credit();
   if (!line_.empty()) destination_.wake(Duty::kSendBulk);
 }
 
@@ -215,7 +221,7 @@ bool Borrower::pack_checkpoints(Message& message) {
       gathered.reads += part.read_size();
   }
   if (checkpoints.checkpoints().empty()) return false;
-  begin_polling();
+  begin_polling(stopped);
   message.can_gather = policy::worth_a_pause(gathered, credit_pages);
 
   std::vector<uint64_t> hashes(pages.size());
@@ -271,15 +277,22 @@ void Borrower::void_noise(wire::Checkpoints& checkpoints, const PageReaders& pag
   }
 }
 
+// Every message looks at each of so few. Among more, it looks only at those that it concerns.
+bool Borrower::lends_few() const {
+  constexpr size_t kFew = 64;
+  return lent_.size() <= kFew;
+}
+
 // After a message the lane asks again, so the guests that it will look at then need not ring.
-void Borrower::begin_polling() {
-  polled_ = polling_.next(lent_);
+void Borrower::begin_polling(const std::vector<GuestIndex>& just_sent) {
+  polled_ = lends_few() ? lent_ : just_sent;
+  std::erase_if(polled_, [&](GuestIndex guest) { return guests_[guest].loan == 0; });
   for (const GuestIndex guest : polled_) group_[guest]->lending()->queue().set_polled(true);
 }
 
 void Borrower::poll() {
   const Instant now = destination_.now();
-  if (polled_.empty()) polled_ = polling_.next(lent_);
+  if (polled_.empty() && lends_few()) polled_ = lent_;
   for (const GuestIndex guest : std::exchange(polled_, {})) {
     group_[guest]->lending()->queue().set_polled(false);
     queue_if_due(guest, now);
@@ -362,7 +375,7 @@ void Borrower::count_debt(Guest& state, uint64_t debt, bool slowed) {
 
 // A guest that runs out of credit gets a receipt before long, so the others can wait their turn.
 void Borrower::share_credit() {
-  std::vector<GuestIndex> guests = crediting_.next(lent_);
+  std::vector<GuestIndex> guests = lends_few() ? lent_ : std::vector<GuestIndex>();
   for (const GuestIndex guest : std::exchange(to_credit_, {})) guests.push_back(guest);
   if (lent_.empty()) return;
   for (const GuestIndex guest : guests) {
@@ -372,11 +385,12 @@ void Borrower::share_credit() {
                dirtied >= vm.execution().dirty_limit());
   }
   const uint64_t allowed = credit_.allowance(lent_.size(), debt_, checkpoint_pages_);
+  const Instant now = destination_.now();
   for (const GuestIndex guest : guests) {
     Guest& state = guests_[guest];
     const uint64_t own =
         group_[guest]->heavy() ? policy::allowance_if_heavy(allowed, checkpoint_pages_) : allowed;
-    state.brake.set(*group_[guest], state.dirtied_at_acknowledgement + own, destination_.now());
+    state.brake.set(*group_[guest], state.dirtied_at_acknowledgement + own, now);
   }
 }
 

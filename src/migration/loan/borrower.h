@@ -136,8 +136,9 @@ class Borrower {
   void end_pause(GuestIndex guest);
   void watch_stops(GuestIndex guest) { watch_stops(guest, destination_.now()); }
   void watch_stops(GuestIndex guest, Instant now);
+  bool lends_few() const;
   void poll();
-  void begin_polling();
+  void begin_polling(const std::vector<GuestIndex>& just_sent);
   void count_debt(Guest& state, uint64_t debt, bool slowed);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
@@ -155,9 +156,8 @@ class Borrower {
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
   std::set<std::pair<Instant, GuestIndex>> line_;  // By `turn_at`.
-  Rota polling_;
+  Rota rota_;
   std::vector<GuestIndex> polled_;  // They need not ring, since the lane is about to look at them.
-  Rota crediting_;
   std::vector<GuestIndex> to_credit_;    // Lent or acknowledged since the credit was last shared.
   std::map<GuestIndex, uint32_t> kept_;  // With their loans, until their last replies are sent.
   std::deque<std::pair<Instant, wire::Excerpts>> last_replies_;  // With when they were.

@@ -35,6 +35,7 @@ void Forwarder::lend(GuestIndex guest, wire::Handover::Guest& handover) {
 
 void Forwarder::guest_signalled(GuestIndex guest) {
   if (guests_[guest].loan == 0) return;
+  guests_[guest].quiet = false;
   if (!std::exchange(guests_[guest].in_line, true)) line_.push_back(guest);
   source_.wake(Duty::kSendControl);
 }
@@ -51,7 +52,8 @@ void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_pe
                      uint64_t bytes_to_copy) {
   size_t waiting_bytes = 0;
   for (const GuestIndex guest : group_.indexes()) {
-    if (waiting_since(guest)) waiting_bytes += group_[guest]->lending()->queue().waiting_bytes();
+    guests_[guest].quiet = !waiting_since(guest);
+    if (!guests_[guest].quiet) waiting_bytes += group_[guest]->lending()->queue().waiting_bytes();
   }
   const double swamping_bytes =
       std::max(link_bytes_per_s * to_seconds(kSwampedAfter), kLeastSwampingBytes);
@@ -152,7 +154,9 @@ bool Forwarder::is_away(GuestIndex guest) const {
 }
 
 std::optional<Instant> Forwarder::waiting_since(GuestIndex guest) const {
-  if (!is_away(guest)) return std::nullopt;
+  // One that has moved rings nobody.
+  if (!is_away(guest) || (guests_[guest].quiet && !is<Gone>(protocol_.loan(guest))))
+    return std::nullopt;
   const std::optional<Instant> since = group_[guest]->lending()->queue().waiting_since();
   return since ? std::optional(std::max(*since, guests_[guest].lent_at)) : std::nullopt;
 }

@@ -51,6 +51,7 @@ class Forwarder {
     bool swamped = false;       // At the last tick.
     bool was_swamped = false;   // As an earlier loan ended.
     bool in_line = false;
+    bool quiet = false;  // No request waited at the last tick, and it has not rung since.
   };
 
   bool is_away(GuestIndex guest) const;

@@ -23,6 +23,7 @@ class Pulse {
     // What holds this agent up may hold the guest up too, so little of that counts against it.
     const Duration passed = std::min<Duration>(now - checked_at_, 2 * kTickInterval);
     checked_at_ = now;
+    if (!woken_ && now - asked_at_ < interval / 4) return;  // In a crowd, each look counts.
     if (guest.has_shown_life()) {
       alive_at_ = asked_at_;
       begin(guest, now);

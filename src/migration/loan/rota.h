@@ -2,28 +2,29 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <span>
-#include <vector>
+#include <cstdint>
 
 #include "base/ids.h"
 
 namespace caravan {
 
-// Goes round a list of guests, a few at a time, so that what is done at every message costs no more
-// in a crowd than in a small group. The list may change between calls.
+// Says which guests a tick looks at. A look at a guest's shared memory is several misses in the
+// cache, with the host's lock held. So a tick looks at all of a small group, and at only a part of
+// a crowd, where it costs no more.
 class Rota {
  public:
-  static constexpr size_t kAtOnce = 64;
+  static constexpr size_t kAtOnce = 200;
 
-  std::vector<GuestIndex> next(std::span<const GuestIndex> guests) {
-    if (next_ >= guests.size()) next_ = 0;
-    const auto some = guests.subspan(next_, std::min(kAtOnce, guests.size() - next_));
-    next_ = some.end() == guests.end() ? 0 : next_ + some.size();
-    return {some.begin(), some.end()};
+  // Call it on every tick, with the number of guests that take turns.
+  void advance(size_t guests) {
+    ticks_in_round_ = std::max<size_t>(1, (guests + kAtOnce - 1) / kAtOnce);
+    turn_ = (turn_ + 1) % ticks_in_round_;
   }
+  bool is_turn_of(GuestIndex guest) const { return raw(guest) % ticks_in_round_ == turn_; }
 
  private:
-  size_t next_ = 0;
+  uint32_t ticks_in_round_ = 1;
+  uint32_t turn_ = 0;
 };
 
 }  // namespace caravan

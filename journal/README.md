@@ -115,6 +115,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [roll-without-a-spare.md](roll-without-a-spare.md) | Rolling a full site |
 | [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |
 | [crowd.md](crowd.md) | What each guest of a crowd costs |
+| [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
 | [streams.md](streams.md) | Streams without the host's lock |
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
 | [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |

@@ -44,7 +44,11 @@ void Costs::consumed(const Crossing& message) {
 void Costs::charge(Host& host, const wire::Header& header) {
   const Time now = world_.scheduler.now();
   Duration cost{};
+  if (header.has_returned()) lent_.erase(header.returned().written().guest());
+  for (const wire::Pages& pages : header.frames().private_pages())
+    cost += pages.pages_size() * std::ssize(lent_) * prices_.loan_drag;
   for (const wire::Handover::Guest& guest : header.handover().guests()) {
+    if (guest.on_loan()) lent_.insert(guest.guest());
     cost += prices_.handover;
     host.auditing_until = std::max(host.auditing_until, now) +
                           move_.members.at(guest.guest()).frames.size() * prices_.audited_page;

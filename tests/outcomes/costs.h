@@ -2,6 +2,8 @@
 
 // What guests cost the two hosts of a drain, in time that computing does not otherwise take here.
 
+#include <set>
+
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -13,6 +15,8 @@ struct Prices {
   Duration handover = 100us;
   Duration checkpoint = 10us;
   Duration checkpoint_page = 2us;
+  // Each guest that is on loan adds this to each page of the copy.
+  Duration loan_drag = 2ns;
   // An audit keeps the host's workers for this long, for each of its guest's pages.
   Duration audited_page = 30ns;
 };
@@ -39,6 +43,7 @@ class Costs final : Tap {
   const Prices prices_;
   Host source_;
   Host destination_;
+  std::set<uint32_t> lent_;
 };
 
 }  // namespace caravan::sim

@@ -206,6 +206,20 @@ TEST(ALateSetback, IsMadeUpForThoughThatTakesMinutes) {
   EXPECT_EQ(figures.state, api::Migration::COMMITTED) << figures.to_string();
 }
 
+// They write seven times what the link carries, and their splits all but fill the destination.
+TEST(GuestsThatOutrunASlowLink, GiveUpSomeWorkAndCommitBeforeTheyOutgrowTheDestination) {
+  Drain drain = drain_of("lumenfield", 1.0 / 512);
+  drain.weather.rates = {100, 100};
+  drain.clients.think_time = 100ms;
+  drain.limit = 1min;
+  const Figures figures = judged(drain);
+  std::cout << figures.to_string() << "\n";
+  EXPECT_EQ(figures.state, api::Migration::COMMITTED);
+  EXPECT_LE(figures.over_floor, 1.52);
+  EXPECT_LE(figures.worst_stall_ms, 300);
+  EXPECT_GE(figures.work_kept, 0.8);
+}
+
 TEST(AFullSource, RecallsItsGuestsBeforeTheyWaitForFrames) {
   Drain drain = drain_of("lumenfield", 1.0 / 256);
   drain.source_free_bytes = 4 << 20;

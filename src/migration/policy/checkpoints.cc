@@ -11,14 +11,15 @@ bool checkpoint_due(const SinceCheckpoint& guest, Duration max_stall) {
   if (guest.heavy) return guest.out_of_credit && guest.pages_dirtied > 0;
   // A checkpoint costs as much as several pages. So in a crowd, those that no reply waits for are
   // put off, and the longer the less they hold.
-  constexpr Duration kTurnOfEach = 250us;
-  const Duration round = static_cast<int64_t>(guest.guests_lent) * kTurnOfEach;
+  const double guests_per_page = static_cast<double>(guest.guests_lent) /
+                                 static_cast<double>(std::max<uint64_t>(guest.pages_dirtied, 1));
+  const Duration wait = std::min(
+      from_seconds(guests_per_page * guests_per_page * to_seconds(kCrowdWait)), kLongestCrowdWait);
   if (guest.pages_dirtied > 0) {
-    const Duration wait = round / static_cast<int64_t>(guest.pages_dirtied);
     return guest.out_of_credit || (guest.time >= max_stall / kMergingPartOfStall &&
                                    (guest.time >= wait || guest.steps >= kMostReadsInCheckpoint));
   }
-  return (guest.steps > 0 && guest.time >= std::max(kReadersInterval, 2 * round)) ||
+  return (guest.steps > 0 && guest.time >= std::max(kReadersInterval, wait)) ||
          (guest.steps >= kMostReadsInCheckpoint && guest.acknowledged);
 }
 

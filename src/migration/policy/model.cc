@@ -17,6 +17,10 @@ double share_left(const Situation& now, const Guests& guests) {
   return left_s > 0 ? left_s / (to_seconds(now.watched) + left_s) : 0;
 }
 
+bool outrun(const Situation& now) {
+  return writes_of(now, now.guests.all()) > kOutrunning * now.link.pages_per_s;
+}
+
 }  // namespace
 
 double frames_of(const Situation& now, const Guests& guests) {
@@ -64,6 +68,15 @@ bool loans_pay(const Situation& now) {
          time_to_audit(frames) > kDefaultMaxStall + kWaste * time_to_send(now, frames);
 }
 
+// On average half of them are on loan, and half of the writes at home fall on pages that were sent.
+bool loans_drag(const Situation& now, double frames) {
+  const double resent = writes_of(now, now.guests.all()) / 2 / now.link.pages_per_s;
+  const Duration saved = time_to_send(now, resent * frames) +
+                         std::max<Duration>(time_to_audit(frames) - kDefaultMaxStall, 0s);
+  const double lent = static_cast<double>(now.guests.size()) / 2;
+  return frames * lent * to_seconds(kLoanDrag) > to_seconds(saved + kTickInterval);
+}
+
 // What a second of its wait adds to the drain, for each page by which it would hold up the others.
 // Those that are better off waiting go the cheapest first, however much of them has been copied.
 double urgency(const Situation& now, GuestIndex guest) {
@@ -101,9 +114,13 @@ Guests excess(const Situation& now) {
 bool affordable(const Situation& now, const Guests& wave) {
   const double writes = writes_of(now, now.at(Place::kAway)) + writes_of(now, wave);
   if (writes <= capacity(now)) return true;
-  const bool outrun = writes_of(now, now.guests.all()) > kOutrunning * now.link.pages_per_s;
   return (1 - capacity(now) / writes) * share_left(now, wave) <=
-         (outrun ? kWorkAtStakeIfOutrun : kWorkAtStake);
+         (outrun(now) ? kWorkAtStakeIfOutrun : kWorkAtStake);
+}
+
+bool worth_a_crawl(const Situation& now, const Guests& wave) {
+  return outrun(now) && now.total(&GuestFigures::resends_per_s, wave) > now.link.pages_per_s / 2 &&
+         share_left(now, wave) <= kCrawlShareIfOutrun;
 }
 
 Duration stop_time(const Situation& now, const Guests& guests) {

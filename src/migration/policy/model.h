@@ -5,7 +5,8 @@
 //
 //   at home    A guest loses no work, but each page that it writes after the copy is sent again.
 //   on loan    Nothing is sent twice, but all that it writes takes the way back, and some of the
-//              hosts' time. If the way back is too small, lent guests lose work in proportion.
+//              hosts' time. If the way back is too small, lent guests lose work in proportion. A
+//              crowd on loan slows a copy that needs the same processors.
 //   lacking    On loan with pages missing, it may do no work at all until they have come.
 //   stopped    Without a loan, it stands still for the rest of its copy, its audit and the commit.
 //
@@ -38,6 +39,10 @@ Loans loans(const Situation& now);
 // pages that are sent twice or by an audit that cannot begin before then.
 bool loans_pay(const Situation& now);
 
+// Whether the hosts, and not the link, would be the limit if the guests were lent during a copy of
+// so many private frames: they would slow it by more than that saves.
+bool loans_drag(const Situation& now, double frames);
+
 // The order that ends soonest takes the highest first. It is negative for a guest whose loan costs
 // the hosts more than its wait costs the link, so on a fast link the busiest go last.
 double urgency(const Situation& now, GuestIndex guest);
@@ -51,6 +56,10 @@ Guests excess(const Situation& now);
 // Whether the guests would keep the work that they are promised, if this wave joined those on loan
 // now. Until its last page has come, they would all write only what the way back carries.
 bool affordable(const Situation& now, const Guests& wave);
+
+// Whether the guests outrun the link, so that this wave's copy is mostly in vain, and so little of
+// it is left that they can afford to do no work until it has come.
+bool worth_a_crawl(const Situation& now, const Guests& wave);
 
 // How long these guests would stand still if they were handed over now without a loan.
 Duration stop_time(const Situation& now, const Guests& guests);

@@ -70,6 +70,9 @@ inline constexpr double kCostPriorPages = 300;
 inline constexpr double kAuditPagesPerS = 1.5e6;
 // What a lent guest's write takes from the copy, where the two compete for the processors.
 inline constexpr Duration kLentWriteTime = 500ns;
+// What each lent guest adds to the time that a page of the copy takes the hosts, by its clients'
+// requests and its checkpoints. Only a fast link leaves them so little to spare that it shows.
+inline constexpr Duration kLoanDrag = 2ns;
 // What it takes to start, hand over and commit a guest, however small.
 inline constexpr Duration kGuestTime = 2ms;
 // More would hold a host's lock, and so every client, for a large part of the stall budget.
@@ -94,11 +97,15 @@ inline constexpr double kWorkAtStake = 0.02;
 // Guests that outrun the link so many times are promised only 80%.
 inline constexpr double kOutrunning = 2;
 inline constexpr double kWorkAtStakeIfOutrun = 0.2;
+// They may run with pages missing for this share of the migration, once more than half of what the
+// link carries is sent again.
+inline constexpr double kCrawlShareIfOutrun = 0.17;
 
 // ---- A way back that is too small
 
 // Guests are recalled when they have written so many times what it carries, in this many reviews in
 // a row. Those are counted and not timed, so that a source that has stood still recalls nobody.
+// A crowd waits for as long as it would take to lend it again.
 inline constexpr double kUnbearableLoad = 1.25;
 inline constexpr int kReviewsBeforeRecall = 5;
 // On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
@@ -176,6 +183,10 @@ inline constexpr uint32_t kHeavyCreditPages = 256;
 inline constexpr int kMergingPartOfStall = 5;
 // A guest that only reads is checkpointed too: its owner reports its steps, and may resume it.
 inline constexpr Duration kReadersInterval = 100ms;
+// A checkpoint that no reply waits for is put off by this, times the square of the lent guests for
+// each of its pages. That is nothing among 40, and keeps a thousand to a few thousand a second.
+inline constexpr Duration kCrowdWait = 4us;
+inline constexpr Duration kLongestCrowdWait = 1s;
 // The source hashes every page that was read, so a reply must not wait behind many of those.
 inline constexpr uint64_t kMostReadsInCheckpoint = 128;
 inline constexpr size_t kMostReadsInMessage = 1024;

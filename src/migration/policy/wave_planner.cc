@@ -77,7 +77,10 @@ void WavePlanner::choose_mode(const Situation& now) {
       (asked_ == Options::AUTO && (loans(now) < Loans::kLong || now.heavy))) {
     mode = Options::PRECOPY;
   } else if (asked_ == Options::AUTO) {
-    mode = mode_ == Options::RELAY || loans_pay(now) ? Options::RELAY : Options::PRECOPY;
+    private_frames_ = std::max(private_frames_, frames_of(now, now.guests.all()));
+    const bool pays = mode_ == Options::RELAY || loans_pay(now);
+    mode = pays && (commit_each_ || !loans_drag(now, private_frames_)) ? Options::RELAY
+                                                                       : Options::PRECOPY;
   }
   // The last wave is of all that cannot be lent, and any other is of some that can.
   const bool miscut = mode == Options::RELAY && !commit_each_ && !wave_.empty() &&
@@ -93,7 +96,9 @@ Guests WavePlanner::recalls(const Situation& now) {
   const Guests guests =
       lends_ && mode_ != Options::POSTCOPY && !commits_soon ? excess(now) : Guests{};
   overloaded_reviews_ = guests.empty() ? 0 : overloaded_reviews_ + 1;
-  return overloaded_reviews_ >= kReviewsBeforeRecall ? guests : Guests{};
+  const int64_t to_lend_again = std::ssize(guests) * kGuestTime / kTickInterval;
+  return overloaded_reviews_ >= std::max<int64_t>(kReviewsBeforeRecall, to_lend_again) ? guests
+                                                                                       : Guests{};
 }
 
 Guests WavePlanner::waiting(const Situation& now) const {
@@ -181,7 +186,7 @@ double WavePlanner::may_lack(const Situation& now) const {
     const Step step = ladder_.step();
     return step == Step::kFetch || (step == Step::kStop && (set_back_ || !lends_)) ? kAll : 0;
   }
-  if (set_back_) return kAll;
+  if (set_back_ || worth_a_crawl(now, wave_.guests())) return kAll;
   const bool wasteful =
       now.total(&GuestFigures::resends_per_s, wave_.guests()) > kWaste * now.link.pages_per_s;
   if (!wasteful || !affordable(now, wave_.guests())) return 0;

@@ -28,7 +28,8 @@ namespace caravan::policy {
 //   6. A plan that gets nowhere goes down the Ladder.
 //
 // That is `relay`. With `precopy` all guests are in the last wave, which must converge, and with
-// `postcopy` that wave leaves at once. `auto` is a relay from the moment that loans pay.
+// `postcopy` that wave leaves at once. `auto` is a relay from the moment that loans pay, except
+// while a crowd of them would slow the copy by more than that.
 class WavePlanner : public Planner {
  public:
   WavePlanner(Mode mode, bool commit_each, bool in_order = false);
@@ -66,6 +67,7 @@ class WavePlanner : public Planner {
   Mode mode_;
   Ladder ladder_;
   bool lends_ = true;
+  double private_frames_ = 0;  // The most that have been left to send.
 
   // A guest passes through these in turn.
   Guests line_;

@@ -157,6 +157,46 @@ TEST(WavePlanner, SpreadsTheHandoversOfACrowdUnlessItStandsStill) {
   }
 }
 
+TEST(WavePlanner, KeepsACrowdAtHomeOnceTheLinkProvesFasterThanItsLoansWouldAllow) {
+  Situation now = crowd(writing(80, 900), 900'000);
+  WavePlanner planner = planner_for(Options::AUTO);
+  for (const auto& [link, mode] : {std::pair(3e4, Options::RELAY), {6e5, Options::PRECOPY}}) {
+    now.link = {link};
+    plan(planner, now);
+    EXPECT_EQ(planner.mode(), mode) << link;
+  }
+  now.guests.resize(100);
+  EXPECT_FALSE(loans_drag(now, 900'000));
+}
+
+TEST(WavePlanner, RecallsACrowdOnlyAfterAsLongAsItTakesToLendIt) {
+  Situation now = crowd(lent(10), 100'000);
+  now.guests.front() = {.backlog = 25'000, .by_heat = {25'000}};
+  now.back = {1000};
+  WavePlanner planner = planner_for(Options::RELAY);
+  for (int review = 0; review < 150; ++review) ASSERT_EQ(planner.review(now), Guests{});
+  for (int review = 150; review < 200; ++review) planner.review(now);
+  EXPECT_EQ(planner.review(now).size(), 999U);
+}
+
+TEST(WavePlanner, EndsACopyThatIsMostlyInVainOnceTheGuestsCanAffordIt) {
+  const struct {
+    const char* what;
+    GuestFigures guest;
+    bool due;
+  } kCases[] = {
+      {"in vain", {.by_heat = {0, 20'000}, .writes_per_s = 7e4, .resends_per_s = 8000}, true},
+      {"too soon", {.by_heat = {0, 21'000}, .writes_per_s = 7e4, .resends_per_s = 8000}, false},
+      {"converging", {.by_heat = {0, 20'000}, .writes_per_s = 7e4, .resends_per_s = 4000}, false},
+      {"promised 95%", {.by_heat = {0, 20'000}, .writes_per_s = 9e3, .resends_per_s = 8000}, false},
+  };
+  for (const auto& [what, guest, due] : kCases) {
+    WavePlanner planner = planner_for(Options::AUTO);
+    Situation now = situation({guest});
+    EXPECT_EQ(plan(planner, now).size(), due ? 1 : 0) << what;
+  }
+}
+
 TEST(WavePlanner, FillsTheLinkWithColdPagesOfTheNextGuestsWhileOnePauses) {
   Situation now = situation({writing(500, 0), writing(500, 100), writing(500, 100)});
   now.guests[GuestIndex{1}].by_heat = {60, 40};

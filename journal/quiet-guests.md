@@ -31,7 +31,7 @@ A process that cannot be recognised still shows: either its cohort is unknown, o
 
 In a profile of `crowd` on the busy machine, ticks took 10% of the source's samples and 6% of the destination's agent's, nearly all in misses of the cache on guests' shared memory, with the host's lock held.
 
-- A tick looks at 200 guests in turn (`Rota`), and at every guest that writes a page in a tick. The source looks for waiting requests only where a guest has rung. Scans of the agent's own vectors remain.
+- A tick looks at 200 guests in turn (`Rota`), and at every guest that writes a page in a tick. The source looks for waiting requests only in turn, and where a guest has rung. Scans of the agent's own vectors remain.
 - Among more than 64 lent guests, a message looks only at those that it concerns.
 - A checkpoint that no reply waits for is put off by the square of the guests for each of its pages.
 - Each hole that is punched in the arena walks every guest's mapping, which was 4% of the source's samples, in turns of 30 holes under both locks. A turn now has two.
@@ -45,6 +45,8 @@ In a profile of `crowd` on the busy machine, ticks took 10% of the source's samp
   `auto` now weighs it against the pages sent twice and the late audit, at every review. It used to choose the relay for good while it still assumed a link of 1 Gbit/s. The simulator charges the same.
 - **Guests that outrun the link end their own copy.** Lumenfield at 1/128 and 100 Mbit/s had about 12 s left for a long time, while four fifths of what it sent was written again. That was just too good to count as a setback, so nobody was slowed,
   and its splits filled the destination. Such guests are promised 80% of their work, so the last wave now leaves once the rest is 17% of the drain.
+  In simulated time that case went from 1.61 to 1.43 times its floor, and from 92% to 88% of the work. At 1/512 it went from 1.68 to 1.46. On real processes, on a machine with no idle core, it had aborted after 77 s.
+  It now committed in 84.8 s with 86% of the work, and with only 5 MiB of the destination to spare.
 
 ## Figures
 
@@ -66,5 +68,5 @@ A fault in our script lost that machine's profiles, and the runs that were to sh
 
 - The link idles for the first second of `sandboxes`, while 17 million entries are surveyed and installed.
 - With 4,000 guests the copy ran at only 1.1 GB/s, and the guests were rationed. We have no profile of that.
-- The planner goes by the rate that it measures, so on a starved machine it still takes a slow processor for a slow link.
+- The planner goes by the rate that it measures, so on a starved machine it still takes a slow processor for a slow link. With 150 threads waiting for 32 cores, `crowd` went down the whole ladder, and committed after 71 s.
 - A large guest that writes in bursts is no faster. We found no cause for the two drains that stayed `lent` on a cluster.

@@ -51,7 +51,10 @@ void Forwarder::on_new_link() {
 void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s,
                      uint64_t bytes_to_copy) {
   size_t waiting_bytes = 0;
+  rota_.advance(group_.size());
   for (const GuestIndex guest : group_.indexes()) {
+    // A request that finds no room in the queue rings nobody.
+    if (rota_.is_turn_of(guest)) guests_[guest].quiet = false;
     guests_[guest].quiet = !waiting_since(guest);
     if (!guests_[guest].quiet) waiting_bytes += group_[guest]->lending()->queue().waiting_bytes();
   }

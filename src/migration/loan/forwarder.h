@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "migration/loan/rota.h"
 #include "migration/participant.h"
 
 namespace caravan {
@@ -64,6 +65,7 @@ class Forwarder {
   const Group& group_ = source_.group();
   PerGuest<Guest> guests_;
   std::deque<GuestIndex> line_;
+  Rota rota_;
   Instant last_replies_came_at_{};
   bool clients_outrun_link_ = false;
 };

@@ -468,9 +468,9 @@ def statuses(history):
     seen = collections.defaultdict(list)
     for command in history.events["command"]:
         if command["words"][0] in ("migration", "migrate", "drain"):
-            for status in (
-                command["value"] if isinstance(command["value"], list) else [command["value"] or {}]
-            ):
+            value = command["value"] or {}
+            # A drain's own figures are the sums of its groups'.
+            for status in value if isinstance(value, list) else value.get("groups") or [value]:
                 if status.get("id") and "state" in status:
                     seen[status["id"]].append((command, status))
     for id, reports in seen.items():

@@ -133,6 +133,7 @@ PLANTS = [
     (21, lambda s: s.kill(40, switch_off=True)),
     (21, lambda s: s.command(40, "drain b")),
     (22, lambda s: s.command(30, "migration list", [s.status | {"state": "aborted"}])),
+    (22, lambda s: s.command(30, "migration show", {"groups": [s.status | {"state": "aborted"}]})),
     (23, lambda s: s.listing(40, state="lost")),
     (23, lambda s: s.rest.update(vms=[])),
     (23, lambda s: (s.kill(40), s.rest.update(vms=[s.vm(state="unknown")]))),

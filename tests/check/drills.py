@@ -15,6 +15,7 @@ from pathlib import Path
 from time import monotonic as now
 
 import churn
+import drills_emptying
 import drills_fleet
 import drills_ledger
 import drills_limits
@@ -31,6 +32,7 @@ SETS = (
     drills_limits.DRILLS,
     drills_orders.DRILLS,
     drills_ledger.DRILLS,
+    drills_emptying.DRILLS,
 )
 DRILLS = {each.__name__: each for drills in SETS for each in drills}
 

@@ -313,6 +313,24 @@ def commit_ledger(saw, history):
 
 
 @judges
+def split_ledger(saw, history):
+    yield from JUDGES["ledger"](saw, history)
+    yield 89, not saw.missing and not saw.untrue and not saw.hung
+
+
+@judges
+def deadline_ledger(saw, history):
+    yield from JUDGES["ledger"](saw, history)
+    yield 90, not saw.missing and not saw.untrue and not saw.overtaken
+
+
+@judges
+def save_ledger(saw, history):
+    yield from JUDGES["ledger"](saw, history)
+    yield 91, not saw.missing and not saw.twice
+
+
+@judges
 def busy_roll(saw, history):
     for (host, start, end), life in itertools.product(saw.hooks, history.served):
         yield 81, all(host_at(each.address) != host for each in history.between(life, start, end))

@@ -153,6 +153,25 @@ CASES = {
         (4, dict(executed=["v1 0"])),
     ],
     "commit_ledger": [dict(lost=[], disorder=[], executed=[]), (3, dict(lost=["v1 0"]))],
+    "split_ledger": [
+        dict(lost=[], disorder=[], executed=[], missing=[], untrue=[], hung=[]),
+        (3, dict(lost=["v1 0"])),
+        (89, dict(missing=[("v1", 0)])),
+        (89, dict(untrue=["v1"])),
+        (89, dict(hung=[["drain", "a"]])),
+    ],
+    "deadline_ledger": [
+        dict(lost=[], disorder=[], executed=[], missing=[], untrue=[], overtaken=[]),
+        (90, dict(missing=["v1"])),
+        (90, dict(untrue=["v1"])),
+        (90, dict(overtaken=[[False, True]])),
+    ],
+    "save_ledger": [
+        dict(lost=[], disorder=[], executed=[], missing=[], twice=[]),
+        (3, dict(lost=["v1 0"])),
+        (91, dict(missing=[["lost"]])),
+        (91, dict(twice=["v1"])),
+    ],
     "busy_roll": [
         dict(hooks=[("a", 30, 31), ("a", 32, 33)]),
         (81, dict(hooks=[("a", 11, 13)])),

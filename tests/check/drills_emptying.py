@@ -182,7 +182,7 @@ def one_save(stage, saw):
 
 
 def save_ledger(stage):
-    """A host shuts down and loses its power, now and then too soon, and returns with an old disk."""
+    """A host shuts down, loses its power, perhaps too soon, and may return with an old disk."""
     return rounds(stage, one_save, "missing", "twice")
 
 

@@ -95,14 +95,19 @@ Status Link::check_peer() const {
   return ok();
 }
 
+// The pumps may be waiting for the host's lock, whose holder may ask this link how it is doing. So
+// they are awaited without `mutex_`.
 void Link::close() {
-  const MutexLock lock(mutex_);
+  const MutexLock closing(closing_mutex_);
+  MutexLock lock(mutex_);
   closed_ = true;
+  std::list<Pump> pumps;
+  pumps.swap(pumps_);
+  lock.unlock();
   for (Notifier* event : {&control_wanted_, &bulk_wanted_, &closing_}) event->close();
   for (Notifier& event : called_up_) event.close();
-  for (const Pump& pump : pumps_) pump.stream->shut_down();
-  for (Pump& pump : pumps_) pump.task.reset();
-  pumps_.clear();
+  for (const Pump& pump : pumps) pump.stream->shut_down();
+  for (Pump& pump : pumps) pump.task.reset();
 }
 
 void Link::note_part() {

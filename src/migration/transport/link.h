@@ -96,6 +96,7 @@ class Link final : public Carrier {
   mutable Mutex peers_mutex_;                             // Taken after any other.
   std::vector<PeerHost> peers_ GUARDED_BY(peers_mutex_);  // One for each stream.
 
+  Mutex closing_mutex_;  // Taken first. No call of `close` returns before the pumps have ended.
   mutable Mutex mutex_;
   std::list<Pump> pumps_ GUARDED_BY(mutex_);
   bool started_ GUARDED_BY(mutex_) = false;

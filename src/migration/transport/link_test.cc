@@ -88,6 +88,30 @@ TEST_F(Links, DeliverEverythingOnceAndInOrderOnAllButTheForwardBulkLane) {
   EXPECT_THAT(destination_.received, testing::Each(expected));
 }
 
+// Whoever asks may hold the host's lock, for which a pump waits.
+TEST_F(Links, SayHowTheyAreDoingWhileTheirClosingWaitsForAPump) {
+  must(connect(kTestPatience));
+  std::atomic<bool> held = false;
+  std::atomic<bool> answered = false;
+  std::atomic<bool> in_time = true;
+  const auto wait_for_the_answer = [&](Lane, Message&) {
+    held = true;
+    if (!eventually(answered)) in_time = false;
+    return false;
+  };
+  const auto ignore = [](const auto&...) {};
+  source_.link.start({wait_for_the_answer, ignore, ignore});
+  destination_.start();
+  ASSERT_TRUE(eventually(held));
+  std::jthread closing([&] { source_.link.close(); });
+  EXPECT_TRUE(eventually(destination_.failed));
+  source_.link.bottleneck();
+  source_.link.cut_off();
+  answered = true;
+  closing.join();
+  EXPECT_TRUE(in_time);
+}
+
 TEST_F(Links, LetOnlyBriefMessagesPassWhileALargeOneIsPaidFor) {
   must(connect(kTestPatience));
   source_.link.set_bandwidth(8);

@@ -56,6 +56,10 @@ Result<Report> see_through(const Client& client, Job& job, const DrainFlags& fla
   ASSIGN_OR_RETURN(GivenOrder given, std::move(job.given));
   const std::optional<Instant> limit = time_limit_for(flags.options);
   api::Drain& drain = given.drain;
+  if (!given.unranked.empty()) {
+    warn("the label `priority` of these VMs is no whole number, and counts as 0: " +
+         absl::StrJoin(given.unranked, ", "));
+  }
   if (!flags.dry_run && !flags.destination.empty() && !flags.to_disk) {
     ASSIGN_OR_RETURN(*drain.mutable_legs(0), wait_until_recorded(client, drain.legs(0)));
   }

@@ -88,7 +88,7 @@ class DrainWatch {
   }
 
   bool refresh() {
-    constexpr Duration kLookInterval = 250ms;
+    constexpr Duration kLookInterval = 500ms;
     Result<api::Drain> now = source_.get_drain(drain_.id());
     if (!now.ok()) return false;
     drain_ = *std::move(now);

@@ -91,6 +91,7 @@ TEST(Waves, AVmIsInTimeOnlyIfAllBeforeItAreSentWithSlack) {
   EXPECT_THAT(in_time({wave}, 2s), IsEmpty());
   EXPECT_THAT(in_time({wave}, 3s), ElementsAre("a"));
   EXPECT_THAT(in_time({wave}, 4s), ElementsAre("a", "b"));
+  EXPECT_THAT(in_time({wave}, 4s, {{"b", 10}}), ElementsAre("a"));
 }
 
 Migration leg(Migration::State state, const Names& vms, const Names& committed = {}) {

@@ -144,7 +144,8 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
   return loads;
 }
 
-VmNames in_time(const std::vector<WaveLoad>& waves, Duration time) {
+VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
+                const std::map<std::string, double>& growth) {
   VmNames vms;
   double left_s = to_seconds(time);
   for (const WaveLoad& wave : waves) {
@@ -157,6 +158,9 @@ VmNames in_time(const std::vector<WaveLoad>& waves, Duration time) {
     send(wave.shared_bytes);
     for (const auto& [vm, bytes] : wave.vms) {
       send(bytes);
+      if (const auto rate = growth.find(vm); rate != growth.end())
+        send(static_cast<uint64_t>(rate->second *
+                                   std::min(to_seconds(time) - left_s, to_seconds(time))));
       if (left_s >= to_seconds(kCommitTime + trips)) vms.insert(vm);
     }
   }

@@ -38,6 +38,8 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
                                SiteView site);
 
 // Those that will have committed within `time`, with some slack.
-VmNames in_time(const std::vector<WaveLoad>& waves, Duration time);
+// A VM grows while it waits for its turn, by so many bytes a second.
+VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
+                const std::map<std::string, double>& growth = {});
 
 }  // namespace caravan

@@ -22,6 +22,12 @@ def test_vms_leave_by_priority_and_go_on_after_the_deadline(cluster):
     tight = cluster.cli("drain", "a", "--deadline", "30s", "--bandwidth", "2mbit", "--dry-run")
     assert "web-7" in tight["vms_in_time"] and "web-0" in tight["vms_late"]
 
+    cluster.cli("vm", "label", "web-3", "priority=high")
+    assert (
+        "counts as 0: web-3"
+        in cluster.cli.run("drain", "a", "--deadline", "1h", "--dry-run").stderr
+    )
+
     done = cluster.cli("drain", "a", "--deadline", "1ms")
     assert [wave["vms"] for wave in done["groups"][:2]] == [["web-7"], ["web-6"]]
     assert done["groups"][-1]["vms"] == ["web-0"]

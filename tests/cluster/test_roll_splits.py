@@ -76,3 +76,13 @@ def test_a_host_that_is_skipped_keeps_its_vms(cluster, fleet):
     wait_until(lambda: not runner.running(), "the roll to end")
     assert fleet.steps() == {"oslo0": "skipped", "oslo1": "done", "oslo2": "done"}
     assert {vm["host"] for name, vm in cluster.vms().items() if "oslo0" in name} == {"oslo0"}
+
+
+def test_a_host_whose_neighbour_is_dead_is_saved_after_its_retries(cluster, fleet):
+    fleet.add_site("oslo", full=3, **OVER_HALF_FULL)
+    cluster.hosts["oslo2"].kill()
+    wait_until(lambda: fleet.hosts_that_are("unreachable"), "the host to be missed")
+    limits = ("--retries", 1, "--backoff", "10ms", "--max-failures", 1)
+    cluster.cli("fleet", "roll", "--to-disk", *limits, expect=FAILED)
+    assert fleet.steps() == {"oslo0": "done", "oslo1": "done", "oslo2": "failed"}
+    assert {("oslo0", "running"), ("oslo1", "running")} < cluster.placement()

@@ -72,6 +72,7 @@ Status Drain::begin() {
 void Drain::run() {
   if (is_one_migration(order_)) return;
   for (;; host_.platform.sleep(kPollInterval)) {
+    if (punctuality_) punctuality_->observe(host_);
     for (Started& started : started_) follow(started);
     std::erase_if(started_, [&](const Started& each) {
       return each.over && each.last.state() == Migration::REFUSED && !each.leg.host.empty() &&

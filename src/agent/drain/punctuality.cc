@@ -12,6 +12,18 @@ void Punctuality::expect(const std::vector<Leg>& waves, const SiteView& site) {
   expected_ = loads_of(waves, group_, site);
 }
 
+void Punctuality::observe(Host& host) {
+  constexpr Duration kInterval = 250ms;
+  if (host.lock.now() < next_look_) return;
+  next_look_ = host.lock.now() + kInterval;
+  const Locked locked(host.lock);
+  for (const auto& [name, vm] : host.hypervisor.vms()) {
+    const uint64_t first = first_splits_.try_emplace(name, vm->splits()).first->second;
+    grown_bytes_[name] = (vm->splits() - std::min(first, vm->splits())) * kPageBytes;
+    growth_bytes_per_s_[name] = vm->splits_per_s() * kPageBytes;
+  }
+}
+
 // A dry run may measure several links, and goes by the slowest.
 void Punctuality::follow(const api::Migration& leg, Instant now) {
   if (now <= deadline_)
@@ -21,7 +33,9 @@ void Punctuality::follow(const api::Migration& leg, Instant now) {
   auto rate = static_cast<double>(leg.rate_bytes_per_s());
   if (leg.bandwidth_bits_per_s() > 0)
     rate = std::min(rate, static_cast<double>(leg.bandwidth_bits_per_s()) / 8);
-  if (rate == 0) return;
+  // A new link takes a moment to show its rate, and the last wave's is the better guess until then.
+  if (rate == 0 || (!dry_run && bytes_per_s_ > 0 && leg.seconds() < 1 && rate < bytes_per_s_))
+    return;
   bytes_per_s_ = dry_run && bytes_per_s_ > 0 ? std::min(bytes_per_s_, rate) : rate;
   round_trip_ = from_seconds(leg.round_trip_ms() / 1e3);
 }
@@ -40,8 +54,13 @@ std::vector<WaveLoad> Punctuality::loads(const std::vector<Leg>& admitted,
       waves.push_back(load_of(leg));
     }
   }
-  std::ranges::copy_if(expected_, std::back_inserter(waves),
-                       [&](const WaveLoad& wave) { return due.contains(wave.vms.back().first); });
+  for (const WaveLoad& wave : expected_) {
+    if (!due.contains(wave.vms.back().first)) continue;
+    for (auto& [vm, bytes] : waves.emplace_back(wave).vms) {
+      if (const auto grown = grown_bytes_.find(vm); grown != grown_bytes_.end())
+        bytes += grown->second;
+    }
+  }
   return waves;
 }
 
@@ -55,7 +74,7 @@ void Punctuality::judge(const std::vector<Leg>& admitted, Instant now, bool move
     wave.round_trip = round_trip_;
   }
   const Duration left = dry_run ? order_.deadline_ms() * 1ms : deadline_ - now;
-  VmNames punctual = in_time(waves, left);
+  VmNames punctual = in_time(waves, left, growth_bytes_per_s_);
   for (const api::Migration& save : status.saves()) {
     const api::Migration::State state = save.state();
     if (state == api::Migration::ADMITTING || verdict_on(save) == Resolution::kRefused ||

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/host/host.h"
 #include "plan/waves.h"
 
 namespace caravan {
@@ -22,6 +23,8 @@ class Punctuality {
 
   // These waves follow those that have been admitted.
   void expect(const std::vector<Leg>& waves, const SiteView& site);
+  // Notes how the VMs grow. Call it without the lock.
+  void observe(Host& host);
   void follow(const api::Migration& leg, Instant now);
   // Fills in `vms_in_time` and `vms_late`.
   void judge(const std::vector<Leg>& admitted, Instant now, bool moves_over, api::Drain& status);
@@ -34,6 +37,10 @@ class Punctuality {
   const SiteView first_site_;
   const Instant deadline_;
   std::vector<WaveLoad> expected_;
+  std::map<std::string, uint64_t> first_splits_;  // By VM, like the next two.
+  std::map<std::string, uint64_t> grown_bytes_;
+  std::map<std::string, double> growth_bytes_per_s_;
+  Instant next_look_{};
   double bytes_per_s_ = 0;
   Duration round_trip_{};
   VmNames moved_in_time_;  // Or saved.

@@ -26,13 +26,18 @@ constexpr size_t kMostNeighbours = 256;
 constexpr Duration kPollInterval = 20ms;
 
 // A label that is no whole number must not hold a drain up that has a deadline, so it counts as 0.
-Status add_priorities(const Client& client, const std::string& source, api::DrainOrder& order) {
+Status add_priorities(const Client& client, const std::string& source, api::DrainOrder& order,
+                      std::vector<std::string>& unranked) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, client.registry().vms_on(source));
   ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), vms));
   for (const auto& [vm, its] : labels) {
     const auto label = its.find("priority");
-    if (int64_t priority = 0; label != its.end() && absl::SimpleAtoi(label->second, &priority))
+    if (label == its.end()) continue;
+    if (int64_t priority = 0; absl::SimpleAtoi(label->second, &priority)) {
       (*order.mutable_priorities())[vm] = priority;
+    } else {
+      unranked.push_back(vm);
+    }
   }
   return ok();
 }
@@ -161,8 +166,9 @@ Result<GivenOrder> give_order(const Client& client, const Wish& wish) {
   api::DrainOrder order = wish.order;
   *order.mutable_staying() = of_the_living.vms();
   if (only_saves(order)) return order_save(client, agent, wish, order);
-  if (order.deadline_ms() > 0) RETURN_IF_ERROR(add_priorities(client, wish.source, order));
   GivenOrder given;
+  if (order.deadline_ms() > 0)
+    RETURN_IF_ERROR(add_priorities(client, wish.source, order, given.unranked));
   ASSIGN_OR_RETURN(given.neighbours, find_targets(client, wish, source));
   std::vector<std::string> short_list;
   for (const api::Host& host : given.neighbours | std::views::take(kShortList))

@@ -29,6 +29,7 @@ struct GivenOrder {
   std::vector<api::Host> neighbours;
   // While it is kept, VMs that a rule keeps apart from others can get further legs.
   std::shared_ptr<Clearance> clearance;
+  std::vector<std::string> unranked;  // VMs whose label `priority` is no whole number.
 };
 
 // It returns once the VMs' hosts have answered, or else once a named destination has been asked.

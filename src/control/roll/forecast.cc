@@ -246,7 +246,7 @@ class DryRun {
       shown.set_part(plan.legs.size() > 1);
     }
     Status placed = plan.legs.empty() ? why_stranded(view, plan) : ok();
-    if (!absl::IsResourceExhausted(placed) || !roll_.options().to_disk()) return placed;
+    if (placed.ok() || !roll_.options().to_disk()) return placed;
     add_move(step, {name}).set_to_disk(true);
     return ok();
   }

@@ -111,6 +111,11 @@ Result<std::vector<std::string>> saved_vms(const AgentClient& agent) {
 
 }  // namespace
 
+Status resume_saved(const AgentClient& agent) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> saved, saved_vms(agent));
+  return saved.empty() ? ok() : agent.resume_saves(saved, /*force=*/false).status();
+}
+
 // The roll's hosts were chosen by the labels in etcd, which others than the host can write.
 Status HostTask::check_selected() const {
   // A hook that has run may have changed them.
@@ -220,7 +225,11 @@ Status HostTask::drain() const {
   if (!host.destination().empty())
     return send_away(request_to_drain(host.destination(), {}, options().migration()));
   const Status scattered = scatter();
-  return absl::IsResourceExhausted(scattered) && options().to_disk() ? save() : scattered;
+  // Saved VMs stand still, so a neighbour that may yet take them gets its retries first.
+  const bool nowhere =
+      absl::IsResourceExhausted(scattered) ||
+      (absl::IsFailedPrecondition(scattered) && host.failed_attempts() >= options().retries());
+  return nowhere && options().to_disk() ? save() : scattered;
 }
 
 Status HostTask::save() const {
@@ -240,18 +249,12 @@ Status HostTask::save() const {
     if (each.state() != api::Migration::COMMITTED)
       return error(Code::kFailedPrecondition, "its VMs were not saved: {}", each.reason());
   }
-  // No hook will follow, so nothing else would resume them.
-  if (Status wanted = check_in_charge(); absl::IsCancelled(wanted)) {
-    resume_vms(agent).IgnoreError();
-    return wanted;
-  }
   return ok();
 }
 
 // An agent that has restarted has begun by itself. A hook that wipes the disk must halt the roll.
 Status HostTask::resume_vms(const AgentClient& agent) const {
-  ASSIGN_OR_RETURN(const std::vector<std::string> saved, saved_vms(agent));
-  if (!saved.empty()) RETURN_IF_ERROR(agent.resume_saves(saved, /*force=*/false).status());
+  RETURN_IF_ERROR(resume_saved(agent));
   ASSIGN_OR_RETURN(const Remains remains, look_for_remains(client, agent));
   if (remains.lost_vms.empty() && remains.unknown_vms.empty()) return ok();
   return error(Code::kDataLoss, "it lacks {}; see `caravan vm list --host {}`",

@@ -51,4 +51,7 @@ struct HostTask {
               const std::string& to) const;
 };
 
+// OK once the host has no saved VM left.
+Status resume_saved(const AgentClient& agent);
+
 }  // namespace caravan

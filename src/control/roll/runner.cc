@@ -152,6 +152,7 @@ class Runner {
       tasks_.erase(host);
       moves_.erase(host);
       if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
+      if (ending.step == RollHost::DRAINING) undo_save(*find_host(roll, host));
       const MutexLock locked(mutex_);
       endings_.erase(host);
     }
@@ -163,6 +164,14 @@ class Runner {
     }
     stocker_.stock_waiting_spares(roll, view_.rules);
     return !is_over(roll);
+  }
+
+  // A host that goes back into service without its hook must run its VMs.
+  void undo_save(const RollHost& host) const {
+    if (!stored_.roll.options().to_disk() || host.cordoned()) return;
+    const Result<AgentClient> agent = client_.agent(host.name());
+    if (const Status resumed = agent.ok() ? resume_saved(*agent) : agent.status(); !resumed.ok())
+      options_.log.say(host.name(), "its VMs may be saved still: " + message_of(resumed));
   }
 
   Status catch_up() {

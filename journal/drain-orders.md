@@ -25,6 +25,7 @@ An order goes to the agent, a pure plan gives legs, and each leg is an ordinary 
 | --- | --- |
 | Neighbours' figures come with every `Sync` | It costs 10,000 hosts something every 1.5 s, for what a few use in a day, and the figures are seconds old. |
 | The command sends the figures of this moment, and admission corrects them | Chosen. A refusal or an admission says how much room there was, and the view takes that. |
+| The agent asks the registry when it gets an order | Chosen for a caller of the API, who need then know no other host. |
 
 Rules are still kept by the command, under its turns. An order carries each turn as a proviso, so a leg for a VM that
 must stay apart is refused once the command has gone. That is safe, and it ends when the registry checks rules itself.

@@ -3,7 +3,9 @@ several hosts at once."""
 
 import pytest
 from harness import ABORTED, REFUSED, BAD_INPUT, apply_herd, wait_until
-from test_placement import add
+from harness.intruder import api_channel
+from test_every_call import begin
+from test_placement import add, apply_two_families
 
 
 def hosts_of_vms(cluster):
@@ -44,6 +46,17 @@ def test_a_cancelled_drain_tries_no_other_neighbour(cluster, tmp_path):
         wait_until(lambda: not it.running(), "the command to end")
         assert it.exit_code() == ABORTED
     assert len(cluster.cli("migration", "list")) == 1 and set(hosts_of_vms(cluster)) == {"a"}
+
+
+def test_a_caller_of_the_api_need_name_no_neighbour_for_a_split(cluster):
+    add(cluster, "a")
+    for name in "bc":
+        add(cluster, name, "8MiB")
+    add(cluster, "far", site="lima")
+    apply_two_families(cluster)
+    with api_channel(cluster, "a", "operator") as channel:
+        assert list(begin(channel, "StartDrain", "split: true", "Drains"))
+    wait_until(lambda: set(hosts_of_vms(cluster)) == {"b", "c"}, "the VMs to arrive")
 
 
 def test_drains_at_once_spread_over_the_spares(cluster, fleet):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "registry/records/listing.h"
 
 namespace caravan {
 
@@ -16,7 +17,8 @@ Result<SiteView> view_site(Host& host, const api::DrainOrder& order) {
       hosts.back().set_memory_cap_bytes(kAnyCap);
     }
   } else if (!order.has_site() && !only_saves(order)) {
-    return invalid("name a destination, or give the neighbours as `site`");
+    ASSIGN_OR_RETURN(const std::vector<HostEntry> entries, host.registry.site());
+    std::ranges::transform(entries, std::back_inserter(hosts), as_published);
   }
   for (const api::Host& each : hosts) RETURN_IF_ERROR(check_name("host", each.name()));
   RuleMap rules;

@@ -7,6 +7,8 @@
 
 namespace caravan {
 
+// It asks the registry if the order names neither neighbours nor a destination. Call it without
+// the lock.
 Result<SiteView> view_site(Host& host, const api::DrainOrder& order);
 
 // Those of the order's provisos that bind this leg.

@@ -4,18 +4,9 @@
 
 #include "base/ids.h"
 #include "control/client/parallel.h"
-#include "registry/records/listing.h"
 
 namespace caravan {
 namespace {
-
-// Only its agent knows that a host is closed, and only the registry that it is cordoned.
-void set_state(api::Host& host, api::Host::State in_registry) {
-  const bool open = in_registry == api::Host::READY || in_registry == api::Host::CLOSED;
-  host.set_state(!open                           ? in_registry
-                 : host.closed_because().empty() ? api::Host::READY
-                                                 : api::Host::CLOSED);
-}
 
 // Adds what the registry says of a host to `figures`, which are empty if there are none.
 api::Host with_figures(const api::Host& known, api::Host figures) {
@@ -32,22 +23,6 @@ api::Host with_figures(const api::Host& known, api::Host figures) {
 }
 
 }  // namespace
-
-api::Host as_published(const HostEntry& entry) {
-  api::Host host = entry.alive ? entry.figures : api::Host();
-  host.set_name(entry.record.name());
-  set_state(host, !entry.alive     ? api::Host::UNREACHABLE
-                  : entry.cordoned ? api::Host::CORDONED
-                                   : api::Host::READY);
-  host.set_cordoned_by(entry.cordoned_by);
-  host.set_cordon_reason(entry.cordon_reason);
-  host.set_version(entry.record.version());
-  host.set_address(entry.record.api_address());
-  *host.mutable_labels() = entry.record.labels();
-  host.set_memory_cap_bytes(entry.record.memory_cap_bytes());
-  host.set_incarnation(entry.record.incarnation());
-  return host;
-}
 
 bool matches(const api::Host& host, const Selector& selector) {
   return has_labels({host.labels().begin(), host.labels().end()}, selector);

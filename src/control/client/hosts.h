@@ -7,6 +7,7 @@
 
 #include "control/client/client.h"
 #include "control/client/labels.h"
+#include "registry/records/listing.h"
 
 namespace caravan {
 
@@ -25,9 +26,7 @@ inline constexpr size_t kMostHostsAsked = 64;
 Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter& filter = {});
 Result<api::Host> show_host(const Client& client, const std::string& name);
 
-// A host as it last published itself.
-api::Host as_published(const HostEntry& entry);
-// The same for every host that is picked. This asks no agent.
+// As they last published themselves, for every host that is picked. This asks no agent.
 Result<std::vector<api::Host>> published_hosts(const Client& client, const HostPick& pick = {});
 // The same host with its agent's figures of this moment, or UNREACHABLE.
 api::Host ask_agent(const Client& client, const api::Host& host);

@@ -70,6 +70,7 @@ class Rules {
       // These take all that they need from the caller's name.
       case Request::kSignOff:
       case Request::kCordon:
+      case Request::kFindSite:
       case Request::kExpireEvents:
       case Request::kOwnTemplates:
       case Request::kOwnVms:

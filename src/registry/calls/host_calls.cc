@@ -9,6 +9,7 @@
 #include "registry/records/access.h"
 #include "registry/records/events.h"
 #include "registry/records/keys.h"
+#include "registry/records/listing.h"
 #include "registry/records/ports.h"
 #include "registry/records/saves.h"
 #include "registry/recovery/stamps.h"
@@ -48,6 +49,8 @@ class Call {
         return registry_.publish_roster(self_, request.publish_roster());
       case Request::kFindHost:
         return give(registry_.host(request.find_host()));
+      case Request::kFindSite:
+        return give_site();
       case Request::kIsAlive:
         return give(registry_.is_alive(request.is_alive()));
       case Request::kCordon:
@@ -221,6 +224,15 @@ class Call {
   void add(const Registry::AfterProposal& verdict) {
     answer_.set_outcome(to_message(verdict.outcome));
     answer_.set_yes(verdict.retracted);
+  }
+  Status give_site() {
+    ASSIGN_OR_RETURN(const std::vector<HostEntry> neighbours,
+                     roomiest_neighbours(store_, self_.host));
+    for (const HostEntry& entry : neighbours) {
+      add(entry);
+      *answer_.mutable_hosts()->rbegin()->mutable_figures() = entry.figures;
+    }
+    return ok();
   }
   void add(const HostEntry& entry) {
     calls::Host& host = *answer_.add_hosts();

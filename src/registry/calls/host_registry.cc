@@ -53,7 +53,7 @@ Result<std::vector<HostEntry>> hosts_in(const Result<Answer>& answer) {
   std::vector<HostEntry> hosts;
   for (const calls::Host& host : answer->hosts())
     hosts.push_back({host.record(), host.alive(), host.cordoned(), host.cordoned_by(),
-                     host.cordon_reason(), host.held()});
+                     host.cordon_reason(), host.held(), host.figures()});
   return hosts;
 }
 
@@ -110,6 +110,10 @@ Result<HostEntry> HostRegistry::host(const std::string& name) {
   ASSIGN_OR_RETURN(const auto found, hosts_in(call([&](Request& r) { r.set_find_host(name); })));
   if (found.empty()) return incomplete();
   return found.front();
+}
+
+Result<std::vector<HostEntry>> HostRegistry::site() {
+  return hosts_in(call(&Request::mutable_find_site));
 }
 
 Result<bool> HostRegistry::is_alive(const std::string& host) {

@@ -42,6 +42,7 @@ class HostRegistry {
   Status publish_roster(const records::Roster& roster);
   // Without figures or who has cordoned it, and another host's without its badge.
   Result<HostEntry> host(const std::string& name);
+  Result<std::vector<HostEntry>> site();  // See `roomiest_neighbours`. They have figures.
   Result<bool> is_alive(const std::string& host);
   Status cordon(const std::string& by);
   Status record_events(std::span<const api::Event> events);

@@ -75,4 +75,45 @@ Result<std::vector<records::Vm>> vms_on(Store& store, const std::set<std::string
   return vms;
 }
 
+// A host without a site has neighbours only if no host has one.
+Result<std::vector<HostEntry>> roomiest_neighbours(Store& store, const std::string& host) {
+  constexpr size_t kMost = 64;
+  ASSIGN_OR_RETURN(std::vector<HostEntry> hosts, find_hosts(store, {.neighbours_of = host}));
+  const auto has_site = [](const HostEntry& each) {
+    const auto site = each.record.labels().find("site");
+    return site != each.record.labels().end() && !site->second.empty();
+  };
+  if (std::ranges::any_of(hosts, has_site) && !std::ranges::all_of(hosts, has_site)) hosts.clear();
+  std::erase_if(hosts, [&](const HostEntry& each) { return each.record.name() == host; });
+  std::ranges::stable_sort(hosts, std::greater(), [](const HostEntry& each) {
+    const uint64_t cap = each.record.memory_cap_bytes() / kPageBytes;
+    return std::pair(each.alive && !each.cordoned, cap - std::min(cap, each.figures.frames_used()));
+  });
+  hosts.resize(std::min(hosts.size(), kMost));
+  return hosts;
+}
+
+void set_state(api::Host& host, api::Host::State in_registry) {
+  const bool open = in_registry == api::Host::READY || in_registry == api::Host::CLOSED;
+  host.set_state(!open                           ? in_registry
+                 : host.closed_because().empty() ? api::Host::READY
+                                                 : api::Host::CLOSED);
+}
+
+api::Host as_published(const HostEntry& entry) {
+  api::Host host = entry.alive ? entry.figures : api::Host();
+  host.set_name(entry.record.name());
+  set_state(host, !entry.alive     ? api::Host::UNREACHABLE
+                  : entry.cordoned ? api::Host::CORDONED
+                                   : api::Host::READY);
+  host.set_cordoned_by(entry.cordoned_by);
+  host.set_cordon_reason(entry.cordon_reason);
+  host.set_version(entry.record.version());
+  host.set_address(entry.record.api_address());
+  *host.mutable_labels() = entry.record.labels();
+  host.set_memory_cap_bytes(entry.record.memory_cap_bytes());
+  host.set_incarnation(entry.record.incarnation());
+  return host;
+}
+
 }  // namespace caravan

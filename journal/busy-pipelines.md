@@ -53,6 +53,8 @@ These are single runs of `bench/clients` on a busy machine, in requests a second
 `Process.ServesEveryWriteOfManyBusyPipelines` and `Process.IdleConnectionsCostTheOthersNothing` run the real program. With the old one, the first had not ended after 100 s.
 `Order.AWriteWaitsForAFullConnectionUntilThatProvesOpen` used to expect a wait that the pending proof makes needless. It now has a write that must wait, and `Order.ButNotIfTheProofThatIsOnItsWayCoversIt` has the old case, in which the tail must still wait.
 
+A script gave up pipelines of up to 8 MB at a frozen, paused or running VM, with three sizes of segment, and then wrote again. The later value stayed in all 239 rounds.
+
 ## What is left
 
 A reply that has begun cannot become `MOVED`. None begins once the VM has leave, but a connection whose proof spans the leave and the commit is closed, with its write not executed.

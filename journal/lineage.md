@@ -30,4 +30,18 @@ One stream compresses faster than 150 MB/s, so below that rate a message of fram
 
 ## Figures
 
-In one run on a very busy machine, `touching.toml` at 1/16 sent 708 MiB for a footprint of 983, and took 1.06 times its floor.
+These are three runs each, in turn, on a quiet machine of 32 cores at 1 Gbit/s, with three or four cases side by side. All were verified. The middle column is the new program with `--compress off`, so the last two show what differences gain by themselves.
+
+| times the floor; least work kept; MiB sent | 0.2.0 | without differences | with them |
+| --- | --- | --- | --- |
+| `touching` 1/16 | 2.39 to 2.54; 33 to 38%; 2,507 to 2,563 | 2.38 to 2.50; 35 to 37%; 2,516 to 2,582 | **0.70 to 0.73**; 62 to 65%; 700 to 702 |
+| `counters` 1/32 | 1.26 to 1.72; 72 to 84%; 2,049 to 2,796 | 1.12; 99%; 1,822 | **1.06**; 99%; 1,729 |
+| `collected` 1/32, whose footprint is 2,368 MiB | not run | not run | **0.24 to 0.25**; 100%; 431 |
+| `lumenfield` 1/64, whose pages are wholly new | not run | not run | 1.04 to 1.05; 99.7%; 1,178 for 1,151 |
+
+**`touching` misses its goal of 95% of the work.** In a run on a busy machine at most two of its guests were slowed, and they already wrote only 40% of what was due before any was lent. Each of their writes splits a frame and waits for the agent, so we suspect that wait. It was not traced.
+
+**The new rule for packing gained next to nothing.** `packed` at 1/32 took 7.0 to 7.2 s and sent 766 to 793 MiB, against 7.2 to 7.3 s and 786 to 807 MiB in 0.2.0. The image's ratio allows about 545 MiB.
+So messages that go whole were not the main cause, as we had guessed. Pages that are sent again are the next suspect.
+
+Real Redis and PostgreSQL guests have not been measured. Sources that bring one template at once still each send it.

@@ -35,3 +35,7 @@ Clients that ask for more than the link carries end a loan within 20 ms, and the
 
 A faster audit only moves that size. To keep a voided audit's hashes would help only while guests write little. So a loan that is given although clients are known to outrun the link is now a last resort (`loan/patience.h`).
 It slows those clients to the link's rate, and ends only if a guest has had no answer for 0.8 s, or a request has waited for 3 s. Clients that keep more than 3 s of the link waiting can still make a drain abort, which P10 allows.
+
+The case has not been run at its real size, which is `bench/clients readers`. We ran it on a busy machine with 8 VMs of 512 MiB at 200 Mbit/s, in a build whose audit was slowed and reckoned too long for a stop. Clients asked for 6.5 times the link.
+Without the last resort the drain lent its VMs again 621 times, and had not ended at 30 s. With it, two runs committed in 5.2 s after 12 such loans. Their longest waits were 835 and 874 ms, and `stall_ms` said 803 and 832.
+Only `Patience.*` tests this in CI, since no simulated group is large enough.

@@ -177,7 +177,10 @@ void Bases::keep(const wire::Offer& offer, Environment& environment, ShareFrames
     } else if (take_room(2UL * offered.pages())) {
       kept = Accept::ITS_SHARES;
     }
-    Pins& pins = templates_.emplace_back(store_);
+    Pins& pins = [&]() -> Pins& {
+      const FramesLocked locked(store_);  // Frames that a peer sends too early look here.
+      return templates_.emplace_back(store_);
+    }();
     while (kept != Accept::NO_BASES && pins.size() < offered.pages()) {
       environment.yield();
       const FramesLocked locked(store_);

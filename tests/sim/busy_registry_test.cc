@@ -16,7 +16,7 @@ TEST_F(BusyRegistry, HoldsUpNoCommit) {
   for (const Machine& machine : world.machines) ++world.etcd.trouble(machine.name()).busy;
   world.scheduler.sleep(2 * kAliveInterval);
   start(vms, Options::PRECOPY);
-  EXPECT_TRUE(live_on(destination, vms, 3s));
+  EXPECT_TRUE(await_commit());
   for (const Machine& machine : world.machines) --world.etcd.trouble(machine.name()).busy;
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }

@@ -141,10 +141,12 @@ void Participant::check_liveness() {
 
 void Participant::link_failed(const Status& why) {
   if (!std::exchange(link_up_, false)) return;
-  tell(
-      protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer(), message_of(why))),
-                         /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_,
-                         protocol::Conclusion::kAborted, heard_at_});
+  const bool reset = why.code() != Code::kDeadlineExceeded && peer_took_link_;
+  // A destination hangs up without a word while it cannot read the registry. Nothing has begun.
+  const bool turned_away = reset && sends_memory() && bytes_received_ == 0;
+  tell(protocol::LinkLost{
+      tidy_text(fmt::format("lost the link to {}: {}", peer(), message_of(why))), reset,
+      turned_away ? protocol::Conclusion::kRefused : protocol::Conclusion::kAborted, heard_at_});
   wake(Duty::kAttend);
 }
 

@@ -366,16 +366,18 @@ std::optional<Inbound::Ending> Migrations::ending_of(const wire::Hello& hello) c
   if (hello.attempt() == 0) return std::nullopt;
   if (const std::optional<protocol::Abort> last_word = last_word_for(hello))
     return {{last_word->reason, last_word}};
+  bool is_news = hello.first_link();
   for (const api::Migration& status : history().latest) {
-    if (status.id() == hello.migration() && status.source() == hello.source() &&
-        status.state() == api::Migration::ABORTED && !status.reason().empty())
+    if (status.id() != hello.migration() || status.source() != hello.source()) continue;
+    if (status.state() == api::Migration::ABORTED && !status.reason().empty())
       return {{status.reason()}};
+    is_news &= status.state() != api::Migration::COMMITTED;
   }
   const MutexLock lock(mutex_);
   const bool unsettled = std::ranges::any_of(inbound_, [&](const auto& each) {
     return each->id() == hello.migration() && each->recovering();
   });
-  if (hello.first_link() && !unsettled) return std::nullopt;
+  if (is_news && !unsettled) return std::nullopt;
   return {{fmt::format("{} has given the migration up, or its agent has restarted", host_.name()),
            std::nullopt, unsettled}};
 }

@@ -145,7 +145,9 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   {
     const Locked locked(host_.lock);
     hello.set_bandwidth_bits_per_s(source_->bandwidth_bits_per_s());
-    hello.set_first_link(hello.attempt() > 0 && source_->bytes_received() == 0);
+    // A link that is only silent may yet carry the whole migration while this dial lasts.
+    hello.set_first_link(hello.attempt() > 0 && !source_->link_up() &&
+                         source_->bytes_received() == 0);
   }
   // A dial takes as long as the path needs, and the migration's end does not wait for it.
   const BackgroundCall<Result<std::shared_ptr<Carrier>>> dialling(

@@ -49,10 +49,12 @@ class Answerer {
       return GiveUp{fmt::format("the agent on {} restarted", peer_)};
     if (entry.outcome == Outcome::kAbort) return GiveUp{fmt::format("{} has aborted", peer_)};
     ASSIGN_OR_RETURN(const bool alive, host_.registry.is_alive(peer_));
-    if (check.reset && !alive)
-      return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer_),
-                    check.verdict};
-    return Reachable{};
+    if (!check.reset || alive) return Reachable{};
+    return GiveUp{
+        check.verdict == protocol::Conclusion::kRefused
+            ? fmt::format("host {} is unreachable, and shows no sign of life in etcd", peer_)
+            : fmt::format("lost the link to {}, which shows no sign of life in etcd", peer_),
+        check.verdict};
   }
 
   Result<Event> operator()(const Decide& decide) const {

@@ -21,8 +21,8 @@ changes with the guests' writes, so no forecast could name the VMs that will be 
 ## The forecast
 
 It adds up what is left before each VM's commit, at 85% of the link's measured rate, with 0.4 s for each wave and 0.3 s
-for the commit. It errs towards late on purpose. It does not know what the VMs will write meanwhile, nor whether the
-processors will become the limit.
+for the commit. Each VM is taken to go on growing at its present rate until its turn. It errs towards late on purpose,
+but does not know whether the processors will become the limit.
 
 ## Other choices
 
@@ -31,3 +31,22 @@ processors will become the limit.
 - The command does not ask the neighbours for their figures, since a frozen one costs 1.5 s. Admission corrects the
   published ones.
 - A label `priority` that is no whole number counts as 0. To refuse the drain would lose every VM for a typing error.
+
+## Figures
+
+Lumenfield on real processes, with four VMs of a higher priority, and the source killed at the deadline. Each is one run,
+on a machine with over three times more work than processors. The floor is the dry run's footprint over `--bandwidth`.
+
+| scale and link | deadline, over the floor | first forecast after | ever called in time | saved, of 40 | called and lost |
+| --- | --- | --- | --- | --- | --- |
+| 1/64, 1 Gbit/s | 1.2 | 0.9 s | 39 | 40 | 0 |
+| 1/64, 1 Gbit/s | 0.5 | 1.0 s | 10 | 11, with the four | 0 |
+| 1/256, 100 Mbit/s | 1.2 | 0.8 s | 38 | 39, with the four | 0 |
+| 1/256, 100 Mbit/s | 0.5 | 0.8 s | 15 | 15, with the four | 0 |
+
+On the slower link the VMs grow by a quarter while they wait, and nothing slows them. The first forecast ignored that, and
+in the third case called 39 in time, of which one was lost. It also fell to 25 for a moment as a wave's link started, so a
+wave's first second now counts only if it is faster than the last wave.
+
+The shelf saved 16 in a run like the second, with other priorities. Here the first four VMs took three waves and half of
+the time. The share of useful bytes was not measured, nor were 100 runs, nor 1,000 forks.

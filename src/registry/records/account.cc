@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
+#include <string_view>
 
 #include "base/ids.h"
 
@@ -27,14 +29,18 @@ void add_commit(Account& account, const Decision& commit, bool heard) {
   const records::Word destinations = word_of(status.destination());
   const bool by_source = commit.arrivals && commit.arrivals->by_source();
   account.keeper = by_source ? status.destination() : status.source();
+  // These two usually name the whole group, which may be thousands.
+  const std::set<std::string_view> alive(destinations.alive().begin(), destinations.alive().end());
+  std::set<std::string_view> listed;
+  if (commit.arrivals) listed.insert(commit.arrivals->vms().begin(), commit.arrivals->vms().end());
   for (const records::Vm& vm : commit.record.vms()) {
     const std::string& name = vm.name();
-    const bool unlisted = commit.arrivals && !among(commit.arrivals->vms(), name);
+    const bool unlisted = commit.arrivals && !listed.contains(name);
     if (unlisted || among(destinations.refused(), name) || among(commit.reclaimed, name)) {
       account.left_out.push_back(name);
       account.awaits_source |= unlisted && !commit.words.contains(status.source());
       if (!among(sources.alive(), name)) account.at_risk.push_back(name);
-    } else if (heard || among(destinations.alive(), name)) {
+    } else if (heard || alive.contains(name)) {
       account.confirmed.push_back(name);
     } else if (!commit.words.contains(status.destination())) {
       account.unconfirmed.push_back(name);

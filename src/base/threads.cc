@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <memory>
 #include <system_error>
 #include <thread>
 
@@ -17,13 +18,23 @@ using Body = std::function<void()>;
 
 constexpr auto kRetryInterval = 50ms;
 
+void* run_and_free(void* body) noexcept {
+  (*std::unique_ptr<Body>(static_cast<Body*>(body)))();
+  return nullptr;
+}
+
+// It begins detached. glibc's pthread_detach can read the stack of a thread that has just ended and
+// unmapped it (its bug 19951).
 bool try_thread(Body body) {
-  try {
-    std::thread(std::move(body)).detach();
-    return true;
-  } catch (const std::system_error&) {
-    return false;
-  }
+  pthread_attr_t detached;
+  ::pthread_attr_init(&detached);
+  ::pthread_attr_setdetachstate(&detached, PTHREAD_CREATE_DETACHED);
+  auto* const handed = new Body(std::move(body));
+  pthread_t thread{};
+  const bool started = ::pthread_create(&thread, &detached, run_and_free, handed) == 0;
+  ::pthread_attr_destroy(&detached);
+  if (!started) delete handed;
+  return started;
 }
 
 class Spares {

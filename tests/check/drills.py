@@ -55,8 +55,8 @@ class Stage(churn.Churn):
         self.rng = random.Random(self.plan["seed"])
         roles = types.SimpleNamespace(source="a", destination="b", third="c")
         self.faults, self.must = Faults(self.cluster, roles, None), self.cluster.must
-        self.must("template", "create", "big", "--host", "a", "--size", "8MiB")
         for name in self.plan["drills"]:
+            self.stock()
             start = now()
             try:
                 with contextlib.ExitStack() as self.healing:
@@ -64,6 +64,15 @@ class Stage(churn.Churn):
             except Exception:
                 self.note("failure", what=f"{traceback.format_exc().strip()} (in {name})")
             self.clear()
+
+    def stock(self):
+        """A drill that replaces state folders may have taken the last copy with it."""
+        copies = [each for each in self.must("template", "list") if each["name"] == "big"]
+        if any(each["held"] for each in copies):
+            return
+        for each in copies:
+            self.command("template", "delete", "big", "--host", each["host"], "--force")
+        self.must("template", "create", "big", "--host", "a", "--size", "8MiB")
 
     def clear(self):
         self.look()

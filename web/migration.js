@@ -57,10 +57,9 @@ export function draw({ status, ends }) {
     h(
       "div.columns",
       status.timeline && timelineCard(status.timeline),
-      !isRunning(status) && account(status),
       card("VMs", null, guests(status)),
       ends.map(hostCard),
-      samples.length > 0 && !isRunning(status) && account(status),
+      !isRunning(status) && account(status),
     ),
   ];
 }

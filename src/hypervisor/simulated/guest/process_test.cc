@@ -501,8 +501,12 @@ TEST_F(Process, RetiredItLetsGoOfTheArenaAndRedirects) {
   control.retired = true;
   guest_doorbell_.ring();
   EXPECT_THAT(redis_cli("PING"), HasSubstr("MOVED 0 127.0.0.9:7000"));
-  const std::string held =
-      shell(fmt::format("cat /proc/{0}/maps; ls -l /proc/{0}/fd 2>&1; :", pid_));
+  // It lets go in slices, and answers in between.
+  std::string held;
+  const Instant deadline = Clock::now() + 1min;
+  do {
+    held = shell(fmt::format("cat /proc/{0}/maps; ls -l /proc/{0}/fd 2>&1; :", pid_));
+  } while (held.find("memfd:frames") != std::string::npos && Clock::now() < deadline);
   EXPECT_THAT(held, HasSubstr("memfd:caravan-guest"));
   EXPECT_THAT(held, Not(HasSubstr("memfd:frames")));
 }

@@ -87,7 +87,8 @@ std::string Move::find_change_of_structure(const Machine& machine) const {
       if (others_before != before && !twins(template_pages, others_before, before)) {
         return fmt::format("page {} of {} shares a frame that it did not", page, copy->name());
       }
-      if (!keeps_sharing || life->write_faults[page] >= started) continue;
+      // VMs that have since been saved in different files share no longer.
+      if (!keeps_sharing || std::max(life->write_faults[page], life->saved_at) >= started) continue;
       const FrameId others_after = went_to.try_emplace(before, after).first->second;
       if (others_after != after && !twins(template_pages_in(copy->arena()), others_after, after)) {
         return fmt::format("page {} of {} has left its share unwritten", page, copy->name());

@@ -146,7 +146,8 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& name = life.record->name();
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
-  if (life.may_be_saved && life.copies.back()->machine().name() == owner &&
+  const Copy* const resident = life.copy_that_is(Standing::kResident);
+  if (life.may_be_saved && (resident ? resident : life.copies.back())->machine().name() == owner &&
       (life.move == nullptr || life.move->ending))
     return chronicle.reach(
         "a save was used up");  // `check_owner` objects to a guest in the old epoch.

@@ -215,6 +215,9 @@ class SaveStory {
       const std::string name = saved().front()->name();
       resume(host_, name, /*force=*/false).IgnoreError();
       if (!find(name) || !find(name)->saved) continue;
+      // An operator's deletion goes to the owner. Elsewhere the copy awaits its quarantine.
+      const auto& record = life(name).record;
+      if (find(name)->idle() && record && record->host() != host_.name()) continue;
       (find(name)->idle() ? remove(host_, name) : discard(host_, name)).IgnoreError();
     }
   }
@@ -227,7 +230,9 @@ class SaveStory {
           life(other->name()).last_free_at > life(other->name()).saved_at)
         remove(host_, other->name()).IgnoreError();
     }
-    resume(host_, vm, /*force=*/true).IgnoreError();
+    old_disks_.clear();  // The registry may never hear of this resume, as P13 allows.
+    for (int tries = 0; tries < 10 && !resume(host_, vm, /*force=*/true).ok(); ++tries)
+      world_.scheduler.sleep(1s);
   }
 
   void reboot() {

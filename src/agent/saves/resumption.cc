@@ -87,7 +87,9 @@ Result<Resumption::Places> Resumption::clear(const Places& places) {
     Vm& vm = group_.vm_at(place);
     const Epoch epoch = unheard_ ? vm.metadata().epoch : recorded[raw(vm.metadata().id)];
     if (epoch < vm.metadata().epoch) {
-      vm.saved->why = "the registry does not give it to this host";  // A verdict will follow.
+      vm.saved->why = epoch == Epoch{}  // A verdict will follow.
+                          ? "the registry does not give it to this host"
+                          : "the registry has yet to hear of its last resume; try again";
       continue;
     }
     if (std::exchange(vm.metadata().epoch, epoch) < epoch) outdated.push_back(place);

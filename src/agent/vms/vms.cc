@@ -77,8 +77,9 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
       return alive.status();
     }
     records::Vm record = alive.ok() ? host.record_of(**alive) : *recorded;
-    // A save that has been used up is behind its record.
-    if (alive.ok() && (*alive)->saved && recorded != owned.end() && recorded->uid() == record.uid())
+    // A save that has been used up is behind its record, and one that resumed unheard is ahead.
+    if (alive.ok() && recorded != owned.end() && recorded->uid() == record.uid() &&
+        ((*alive)->saved || recorded->epoch() < record.epoch()))
       record = *recorded;
     if (!is_meant(order, name, record.uid())) {
       if (order.if_present()) continue;

@@ -48,6 +48,9 @@ In a profile of `crowd` on the busy machine, ticks took 10% of the source's samp
   In simulated time that case went from 1.61 to 1.43 times its floor, and from 92% to 88% of the work. At 1/512 it went from 1.68 to 1.46. On real processes, on a machine with no idle core, it had aborted after 77 s.
   It now committed in 84.8 s with 86% of the work, and with only 5 MiB of the destination to spare.
 
+- **The ladder goes back only once.** With 150 threads waiting for 32 cores, `sandboxes` at 1/64 took 107 s. It copied at 1 MB/s until it counted as stuck. The guests were then slowed, which freed the processors, and the copy ran at 100 to 400 MB/s.
+  The ladder took that for a better link and let the guests go, six times in a row. This may also be why two drains on a starved cluster stayed `lent`, and handed VMs over again and again, but we have not shown that.
+
 ## Figures
 
 These are single runs on a quiet machine of 32 cores, with the changes to starts, ticks and recalls, and before the other two of the planner. The machine's own host took up to three cores away in the runs of `sandboxes`.
@@ -69,4 +72,4 @@ A fault in our script lost that machine's profiles, and the runs that were to sh
 - The link idles for the first second of `sandboxes`, while 17 million entries are surveyed and installed.
 - With 4,000 guests the copy ran at only 1.1 GB/s, and the guests were rationed. We have no profile of that.
 - The planner goes by the rate that it measures, so on a starved machine it still takes a slow processor for a slow link. With 150 threads waiting for 32 cores, `crowd` went down the whole ladder, and committed after 71 s.
-- A large guest that writes in bursts is no faster. We found no cause for the two drains that stayed `lent` on a cluster.
+- A large guest that writes in bursts is no faster.

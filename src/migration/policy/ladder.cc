@@ -11,9 +11,11 @@ void Ladder::review(const Situation& now, Troubles troubles) {
   const double rate = std::min(now.link.pages_per_s, now.back.pages_per_s);
   const bool had_stepped = step_ != Step::kFree;
   // With little left to send, a burst would pass for a fast link.
-  if (had_stepped && rate > 2 * rate_at_step_ &&
-      frames_of(now, now.guests.all()) > rate * to_seconds(kRateWindow))
+  if (had_stepped && !went_back_ && rate > 2 * rate_at_step_ &&
+      frames_of(now, now.guests.all()) > rate * to_seconds(kRateWindow)) {
     step_ = Step::kFree;
+    went_back_ = now.stuck_for <= kStuckUntilSlowed;  // Or else it steps again at once.
+  }
   const Step before = step_;
   if (troubles.diverges && step_ < Step::kFetch) step_ = Step{raw(step_) + 1};
   if (troubles.loan_failed) step_ = std::max(step_, Step::kSlow);

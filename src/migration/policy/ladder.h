@@ -7,7 +7,9 @@
 namespace caravan::policy {
 
 // Why a migration ends. Whenever its plan gets nowhere, it takes a firmer step. Only a link that
-// has become twice as fast takes it back. Should the last step not help, the protocol gives up.
+// has become twice as fast takes it back, and only once: where the processors are the limit, it was
+// the slowing of the guests that made it faster. Should the last step not help, the protocol gives
+// up.
 class Ladder {
  public:
   enum class Step {
@@ -32,6 +34,7 @@ class Ladder {
 
  private:
   Step step_ = Step::kFree;
+  bool went_back_ = false;
   double rate_at_step_ = 0;  // What the link's narrower direction carried then.
 };
 

@@ -325,6 +325,21 @@ TEST(WavePlanner, GetsFirmerWhileItIsStuckUntilTheLinkGetsBetter) {
   EXPECT_EQ(planner.mode(), Options::POSTCOPY);
 }
 
+TEST(WavePlanner, KeepsGuestsSlowedIfThatIsWhatMadeTheCopyFaster) {
+  Situation now = situation({writing(500, 90'000)});
+  WavePlanner planner = planner_for(Options::AUTO);
+  for (const bool stays_slowed : {false, true, true}) {
+    now.link = {1000};
+    now.stuck_for = 11s;
+    planner.review(now);
+    ASSERT_TRUE(planner.ration(now));
+    now.link = {50'000};
+    now.stuck_for = 0s;
+    planner.review(now);
+    EXPECT_EQ(planner.ration(now).has_value(), stays_slowed);
+  }
+}
+
 TEST(WavePlanner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
   Situation now = situation({{.pages = 18'000'000}});
   now.footprint = 18'000'000;

@@ -45,9 +45,29 @@ Now a block is advised only for its first touch (`HugeFaults`). That takes the m
 
 A huge page takes 0.07 ms if the machine's own host has memory behind it, and 4 ms if not. So the lookahead follows the time that the last pages took.
 
+## The product as it is
+
+The same kind of machine, at c2af3d1c. The limit is the benchmark's own bare copy over the same cable, in the same run. The rows of `lumenfield` took turns, and all were verified.
+
+| | seconds | the limit | processor seconds a GiB | worst stall, ms |
+| --- | --- | --- | --- | --- |
+| **`lumenfield` 1/4** | **3.41, 3.52, 3.43** | 1.58 to 1.79 | 1.97 + 1.81 | 25 to 30 |
+| With `MADV_COLLAPSE` | 3.58, 3.56 | | 1.94 + 2.15 | 34, 36 |
+| With that, and half a second ahead | 3.59, 3.68 | | 1.96 + 2.19 | 28, 29 |
+| With four times as many messages ahead | 3.48 | | 1.95 + 1.80 | 34 |
+| **`dense` 1/16** | **4.23** | 1.64 | 2.20 + 1.99 | 91 |
+| With four times as many messages ahead | 4.12 | | 2.17 + 2.01 | 87 |
+| **`uniform` 1/16** | **1.07** | 0.45 | 1.95 + 1.83 | 32 |
+| **`lumenfield` 1/64 at 1 Gbit/s** | **10.43** | 10.13 | 5.7 + 5.4 | 11 |
+
+So the tmpfs saves a sixth of the destination's work, but only 4% of the time, because the source is the slower end. The lookahead alone gains nothing that shows, and neither does a longer queue.
+
+`lumenfield` at 3/4 committed, but two runs were stopped at 100 and 150 s, before they had given their figures. The benchmark chose how many twins to run while the source still held its memory,
+and by the memory and processors in use it ran one or two. It now asks at every turn. That has not been tried at 3/4.
+
 ## Where the time goes
 
-This is the run with a lookahead of 8 blocks. Seconds from the start of the survey:
+This is the first table's run with a lookahead of 8 blocks. Seconds from the start of the survey:
 
 | offer | accepted | maps sent | tables whole | 5% sent | half | all | committed |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -70,7 +90,7 @@ There is no long tail. The 16 streams of each host spent their 51 s as follows:
 - **The work itself.** The two agents use 70 processor seconds, which is 2.2 s on 32 cores, before the guests and their clients. The cipher takes 13, TLS around it 3, copies in the agents 10, copies in the kernel 6, hashing 8.5 and clearing 3.6.
   TLS copies each byte twice more than the prototype's own records do.
 - **All streams land the same guest,** and sleep on its mutex. A lock for each slice of a guest would end that.
-- **The queue of chosen messages runs dry** while checkpoints and ticks hold the source's lock.
+- **The queue of chosen messages runs dry** while checkpoints and ticks hold the source's lock, though a longer one alone gains under 3%.
 - **The way back is still one lane.** Nothing was done about the worst stall.
 
 ## Templates

@@ -4,7 +4,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <semaphore>
+#include <condition_variable>
+#include <mutex>
 #include <thread>
 
 #include "control/client/parallel.h"
@@ -101,12 +102,22 @@ class StateCheck {
   Status examine_guests() {
     const std::vector<BenchGuest>& guests = testbed_.guests();
     ASSIGN_OR_RETURN(const Twins twins, Twins::prepare(testbed_.options()));
-    ASSIGN_OR_RETURN(const ptrdiff_t at_once, twins_at_once(testbed_.options().scenario));
-    std::counting_semaphore<> turns(at_once);
+    std::mutex mutex;
+    std::condition_variable ended;
+    ptrdiff_t running = 0;
+    // Each turn asks anew, since at first the source is still giving its memory back.
+    const auto has_room = [&] {
+      return running < twins_at_once(testbed_.options().scenario).value_or(1);
+    };
     auto examined = map_in_parallel(guests, [&](const BenchGuest& guest) {
-      turns.acquire();
+      std::unique_lock lock(mutex);
+      ended.wait(lock, has_room);
+      ++running;
+      lock.unlock();
       Result<Examined> one = examine(guest, twins);
-      turns.release();
+      lock.lock();
+      --running;
+      ended.notify_all();
       return one;
     });
     for (size_t i = 0; i < guests.size(); ++i) {

@@ -49,7 +49,7 @@ In a profile of `crowd` on the busy machine, ticks took 10% of the source's samp
   It now committed in 84.8 s with 86% of the work, and with only 5 MiB of the destination to spare.
 
 - **The ladder goes back only once.** With 150 threads waiting for 32 cores, `sandboxes` at 1/64 took 107 s. It copied at 1 MB/s until it counted as stuck. The guests were then slowed, which freed the processors, and the copy ran at 100 to 400 MB/s.
-  The ladder took that for a better link and let the guests go, six times in a row. This may also be why two drains on a starved cluster stayed `lent`, and handed VMs over again and again, but we have not shown that.
+  The ladder took that for a better link and let the guests go, six times in a row. With the mend, one run under a like load took 51 s, of which 35 came before the slowing held. This may also be why two drains on a starved cluster stayed `lent`, and handed VMs over again and again, but we have not shown that.
 
 ## Figures
 

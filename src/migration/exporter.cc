@@ -227,7 +227,8 @@ void Exporter::throttle(std::optional<double> ration) {
     Vm& vm = *group_[guest];
     const uint64_t dirtied = vm.memory().pages_dirtied();
     if (place_of(protocol_.loan(guest)) == policy::Place::kReturning) continue;
-    if (dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
+    // The destination counts those that are lent.
+    if (!lent(guest) && dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
     guests_[guest].brake.set(vm, dirtied + throttle_->allowance(guest), source_.now());
   }
 }

@@ -56,4 +56,12 @@ if the keeper had put the pages in place by itself. `Pager::settle_in_some` now 
 
 ## Steadiness
 
-The 15 tests that CI runs passed 20 times of 20, six at a time, on 32 cores at a load of 80 to 120. They take about 170 s of one worker. The others have the mark `thorough`.
+The first 15 tests that CI runs passed 20 times of 20, six at a time, on 32 cores at a load of 80 to 120. They take about 170 s of one worker. The test of saves came later, and also passed 20 times of 20. The others have the mark `thorough`.
+
+## What is still to do
+
+- Cloud images, disks, and `vm stop`, `start` and `reboot`. Their code is in the parent of 51e53c37. There a move aborted if a disk's base took over 10 s to arrive, because the keeper got its folder only after the base.
+- A destination whose free frames are scattered can refuse a guest that fits, for want of mappings. `transfer/layout.h` needs whole free blocks, and a span for each template would not.
+- Nothing has run under KVM since the port. `tests/kvm` is in the same commit as the disks.
+- A plan learns that a host cannot run a guest only from that host's refusal, so a roll's dry run does not foresee it.
+- Time and clients' waits have not been measured beside stock QEMU again.

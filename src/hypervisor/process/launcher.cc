@@ -1,6 +1,5 @@
 #include "hypervisor/process/launcher.h"
 
-#include <absl/synchronization/notification.h>
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -10,6 +9,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <future>
 
 #include "base/check.h"
 #include "base/process.h"
@@ -24,9 +24,8 @@ constexpr size_t kMostDescriptors = 64;
 struct Order {
   std::vector<std::string> command;
   std::vector<int> descriptors;
-  Result<pid_t> child = 0;
+  std::promise<Result<pid_t>> child;
   std::atomic<bool> given = false;  // It publishes the rest, which the socket does not.
-  absl::Notification done;
 };
 
 // The address of an order, and its descriptors.
@@ -61,7 +60,7 @@ Result<pid_t> carry_out(Envelope& envelope) {
   return spawn(std::move(order.command), {std::move(order.descriptors)});
 }
 
-void serve(int shared_socket, absl::Notification& apart) {
+void serve(int shared_socket, std::promise<void> apart) {
   constexpr int kSocket = STDERR_FILENO + 1;
   sigset_t all;
   ::sigfillset(&all);
@@ -71,7 +70,7 @@ void serve(int shared_socket, absl::Notification& apart) {
   if (shared_socket != kSocket)
     insist("move a socket", [&] { return ::syscall(SYS_dup3, shared_socket, kSocket, 0) >= 0; });
   close_from(kSocket + 1);
-  apart.Notify();
+  apart.set_value();
   while (true) {
     Envelope envelope;
     long bytes = 0;
@@ -81,9 +80,11 @@ void serve(int shared_socket, absl::Notification& apart) {
     });
     if (bytes == 0) return;
     CHECK(envelope.order->given.load());
-    envelope.order->child = carry_out(envelope);
+    Result<pid_t> child = carry_out(envelope);
     close_from(kSocket + 1);
-    envelope.order->done.Notify();
+    // The order may be gone as soon as it has its answer.
+    std::promise<Result<pid_t>> answer = std::move(envelope.order->child);
+    answer.set_value(std::move(child));
   }
 }
 
@@ -95,9 +96,10 @@ Result<Launcher> Launcher::start() {
     return os_error("cannot make a pair of sockets");
   const Fd theirs(ends[1]);
   for (int i = 0; i < kThreads; ++i) {
-    absl::Notification apart;
-    own_thread([&] { serve(theirs.get(), apart); }).detach();
-    apart.WaitForNotification();
+    std::promise<void> apart;
+    const std::future<void> is_apart = apart.get_future();
+    own_thread([&] { serve(theirs.get(), std::move(apart)); }).detach();
+    is_apart.wait();
   }
   return Launcher(Fd(ends[0]));
 }
@@ -117,11 +119,11 @@ Result<pid_t> Launcher::spawn(std::vector<std::string> command,
   cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.header);
   *rights = {.cmsg_len = CMSG_LEN(bytes), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
   std::memcpy(CMSG_DATA(rights), sent.data(), bytes);
+  std::future<Result<pid_t>> child = order.child.get_future();
   order.given = true;
   if (TEMP_FAILURE_RETRY(::sendmsg(socket_.get(), &envelope.header, MSG_NOSIGNAL)) < 0)
     return os_error("cannot start {}", order.command[0]);
-  order.done.WaitForNotification();
-  return std::move(order.child);
+  return child.get();
 }
 
 }  // namespace caravan

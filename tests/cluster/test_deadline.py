@@ -81,3 +81,15 @@ def test_a_deadline_takes_the_place_of_a_slow_drain(cluster, herd):
     slow = cluster.begin_slow_drain(bandwidth="1mbit")
     assert cluster.cli("drain", "a", "--deadline", "1h")["vms_in_time"] == herd
     assert "has a deadline" in cluster.migration(slow)["reason"]
+
+
+def test_a_vm_that_needs_its_command_holds_up_no_other(cluster):
+    """A rule binds web-1, so it cannot start once the command has given its turns back."""
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=3, size="2MiB", writes_per_s=0)
+    cluster.cli("vm", "label", "web-0", "priority=2")
+    cluster.cli("vm", "label", "web-1", "priority=1", "role=db")
+    cluster.cli("rule", "create", "databases", "--apart", "role=db")
+    cluster.begin("drain", "a", "--deadline", "1h", "--bandwidth", "4mbit")
+    wait_until(lambda: cluster.vms()["web-2"]["host"] == "b", "the last wave")
+    assert cluster.vms()["web-1"]["host"] == "a"

@@ -114,6 +114,19 @@ TEST_F(Draining, UnderADeadlineNoVmStartsBeforeOneOfHigherPriorityHasMoved) {
   }
 }
 
+TEST_F(Draining, OutlastsAnOutageOfTheRegistryBetweenTwoWaves) {
+  const Names vms = make_guests(2, 0.5);
+  order.set_deadline_ms(60'000);
+  (*order.mutable_priorities())[vms[0]] = 1;
+  give(source);
+  ASSERT_TRUE(world.await([&] { return !first_leg().committed.empty(); }, 2s, 10us));
+  etcd_cuts(source) = 1;
+  world.scheduler.sleep(15s);
+  EXPECT_TRUE(copy(vms[1], source).is(Standing::kResident));
+  etcd_cuts(source) = 0;
+  EXPECT_EQ(whole_of(await_last_leg(source, id)).committed_vms_size(), 2);
+}
+
 // The flags are drawn together. The source knows nothing true of its neighbours' room, and one of
 // them fails, but one that is sound could take everything.
 class DrawnOrders : public testing::TestWithParam<int> {};

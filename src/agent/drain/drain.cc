@@ -15,6 +15,7 @@ using api::Migration;
 using Refusal = SiteView::Refusal;
 
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kCommitPatience = 1s;
 
 // One that is suspended has no guests to show until it has been admitted.
@@ -34,6 +35,28 @@ void show_as_split(const std::vector<Leg>& legs, api::Placement& placement) {
     group.set_need_bytes(leg.need_bytes);
     group.set_tight(leg.tight);
   }
+}
+
+void rule_out_all(SiteView& site, const api::Census& group, const std::string& reason) {
+  site.pardon_silent();
+  for (const api::Host& host : site.open_to(group, Refusal::kOfTheWhole))
+    site.note_refusal(host.name(), Refusal::kOfAnything, group, reason);
+}
+
+bool is_known_dead(Host& host, const std::string& other) {
+  const Result<bool> alive = host.registry.is_alive(other);
+  return alive.ok() && !*alive;
+}
+
+// An outage between two legs is borne for as long as one of a link. Returns whether it is over.
+bool await_registry(Host& host, const api::DrainOrder& order,
+                    const std::function<bool()>& stopped) {
+  const Instant limit = host.lock.now() + resume_within(order.options());
+  do {
+    host.platform.sleep(kRetryInterval);
+    if (host.registry.is_alive(host.name()).ok()) return true;
+  } while (host.lock.now() < limit && !stopped());
+  return false;
 }
 
 }  // namespace
@@ -74,15 +97,33 @@ void Drain::run() {
   for (;; host_.platform.sleep(kPollInterval)) {
     if (punctuality_) punctuality_->observe(host_);
     for (Started& started : started_) follow(started);
-    std::erase_if(started_, [&](const Started& each) {
-      return each.over && each.last.state() == Migration::REFUSED && !each.leg.host.empty() &&
-             !why_stopped();
+    // A refused leg is kept only for those of its VMs that are offered nowhere else.
+    for (Started& each : started_) {
+      if (!each.over || each.last.state() != Migration::REFUSED || why_stopped() ||
+          std::exchange(each.leg.host, "").empty())
+        continue;
+      VmNames left = disk_ ? VmNames() : vms_of(each.last);
+      std::erase_if(left, [&](const std::string& vm) { return waiting_.contains(vm); });
+      each.last.mutable_vms()->Assign(left.begin(), left.end());
+      each.outbound.reset();
+    }
+    std::erase_if(started_, [](const Started& each) {
+      return !each.leg.vms.empty() && each.last.vms().empty() &&
+             each.last.state() == Migration::REFUSED;
     });
     while (may_start()) {
       if (must_plan_) plan();
       if (due_.empty()) break;
       const Status status = start_due();
-      if (!status.ok()) disk_ ? due_.clear() : stop(message_of(status));
+      if (status.ok()) continue;
+      if (disk_) {
+        due_.clear();
+      } else if (absl::IsUnavailable(status) &&
+                 await_registry(host_, order_, [this] { return why_stopped().has_value(); })) {
+        must_plan_ = true;
+      } else {
+        stop(message_of(status));
+      }
     }
     const bool moves_over = std::ranges::all_of(started_, &Started::over);
     if (!use_disk(moves_over) && moves_over) break;
@@ -169,11 +210,28 @@ void Drain::follow(Started& started) {
 // plan was made from old figures, and the host may yet take less.
 void Drain::note_refusal(const Started& started) {
   const Migration& leg = started.last;
-  // Only the registry's answer to the first leg shows whether the order has been called off.
-  if (started.outbound->was_forbidden() ||
-      (leg.id() == order_.id() && !started.outbound->is_on_record()))
-    return stop(leg.reason());
   const std::string& host = started.leg.host;
+  // Only the registry's answer to the first leg shows whether the order has been called off. A
+  // later one is forbidden if the rules have changed, or the command has gone with its turns.
+  const bool is_first = leg.id() == order_.id();
+  const bool unrecorded = !started.outbound->is_on_record();
+  if (unrecorded && (is_first || started.outbound->was_forbidden())) {
+    const Bindings bound = site_->bindings_of(part_of(group_, vms_of(leg)));
+    take_back(leg);
+    if (is_first || bound.empty())
+      return disk_ ? rule_out_all(*site_, group_, leg.reason()) : stop(leg.reason());
+    for (const Binding& binding : bound) {
+      waiting_.erase(binding.vm);
+      if (disk_) for_disk_.insert(binding.vm);
+    }
+    return;
+  }
+  if (unrecorded && !is_known_dead(host_, host) && !disk_) {
+    take_back(leg);
+    if (!await_registry(host_, order_, [this] { return why_stopped().has_value(); }))
+      stop(leg.reason());
+    return;
+  }
   const uint64_t found = leg.destination_free_bytes();
   const uint64_t believed = room_bytes(site_->host(host));
   if (found > 0 && found < believed - believed / 8) {

@@ -66,7 +66,7 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool 
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
   const Status opened = open(destination, provisos);
   on_record_ = opened.ok();
-  forbidden_ = !opened.ok() && destination.alive;
+  forbidden_ = !opened.ok() && !absl::IsUnavailable(opened);
   if (opened.ok() && drain_) {
     for (Part* const part : host_.all_parts()) part->expect_emptying();
   }

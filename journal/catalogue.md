@@ -48,3 +48,29 @@ Counts for one real agent and a lone member, which `test_large_fleet.py` prints 
 That is about one for each call, so what is left is the number of calls.
 
 A busy machine of 32 cores cannot answer these questions, so they go to separate machines: do 10,000 hosts start, restart and outlast a standstill of the members in the time that is wanted, and do 1,000 drains at once all commit?
+
+[bench/fleet.md](../bench/fleet.md) has the answers. The copy, the batches and the ranks were measured only together. In the first start, 220,000 calls made 840,000 reads from memory, and 78,000 to 98,000 entries in the log.
+No etcd used over 1.5 cores in any case that was sampled. A wave's drains took about 34 entries each, and a restart of all agents 2.4 each.
+
+## What stands in the way
+
+**New connections.** A member at rest finished 550 to 900 handshakes a second. Under load its queue of connections was full at 4,096, with thousands in it whose callers had already left, while it used 2 to 3 of its 8 cores.
+A host that waits for a second dials the next member, so a restart asks for up to 30,000 handshakes where 10,000 would do. That recovery took 77 s, and members wait only 30 s for a crowd.
+
+At one look, 550 threads of a member waited at one address on the main thread's stack, probably for the shared look at etcd's revision. gRPC serves the socket to etcd by the same poller as the hosts' 10,000 connections, which would explain that.
+At another, calls waited for `ApiServer`'s turn to decode, whose holder waited for `ApiConnections::ration` to look at every new connection. Neither cause has been proved by a change.
+
+What went wrong in the runs:
+
+- The first wave ran 100 placed drains at once on each machine of hollow hosts. Seven of the ten machines could not answer within 1.5 s, so it measured the test bed. On the other three, all 300 committed.
+- The second wave overloaded the members for over two minutes. The first guess was the comparison of their data, which fell in the same second. In a later run that passed with hardly a late heartbeat.
+- Loops of idle priority on the members' machines, which had helped an earlier review, made the first start about twice as slow.
+- In the first wave a leader whose writes took 274 ms gave up the lead, for no fault of its own. That took 0.1 s.
+
+Next, in order of worth:
+
+1. Have a host that is still shaking hands wait for its own member, and resume TLS sessions. Drop a queued connection whose caller has left. Wait for a crowd for as long as it keeps returning.
+2. Take `ration` and `sweep` out from under the lock that every call needs, and give the calls to etcd a poller of their own.
+3. Make a host's start one call, and a drain's fewer. A call costs one entry in the log, so only that reaches the goals for one that is alone.
+4. `vm list` spends its time in the command. 52777e92 took out a quicker table, quicker JSON, and rosters that are fetched side by side. With any rule, a drain still reads every VM, and a roll reads every host.
+5. `MemoryStore` should keep its keys in a `KeyHistory`, whose logic it repeats.

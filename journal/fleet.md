@@ -1,6 +1,6 @@
 # Placement and rolls, with no master
 
-The figures are from [bench/fleet.md](../bench/fleet.md).
+The figures are from `bench/fleet.md` at cc9486b8.
 
 ## Where the figures come from
 

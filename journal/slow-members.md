@@ -42,7 +42,8 @@ At 600 ms, on a busy machine, the hosts were `ready`, and a drain of 23 MiB comm
 ## An election, and "busy"
 
 A destination has 2 s to read the registry, since its source bears only 3 s of silence. It now hangs up instead of refusing, three times at most, and the source dials again as after any lost link.
-That needed no new message. A source repeats the opening of its migration for up to 6 s.
+That needed no new message. The first version called a dial the migration's first whenever nothing had been heard yet, even while a silent link was still up. In one seed of 1,500 such a dial came through after the commit,
+the destination took it for a new migration, and the source took a VM back against P3. A dial is now the first only if no link is up, and never for a migration that has committed there. 4,000 seeds then passed. A source repeats the opening of its migration for up to 6 s.
 
 A heartbeat that was answered "busy" counted as an outage, which suspended 731 of 926 drains in a review. It no longer does.
 

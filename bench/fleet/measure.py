@@ -42,9 +42,9 @@ def idle(bandwidth):
     } | _drain_figures(drains)
 
 
-def counts():
+def counts() -> Counter[str]:
     """The members' counters, summed. Subtract two of these to see what something has cost."""
-    totals = Counter()
+    totals: Counter[str] = Counter()
     for member in etcd_members():
         page = etcd_metrics(*member)
         for name, count in re.findall(r"^caravan_member_(\w+)_total (\S+)$", page, re.MULTILINE):
@@ -52,18 +52,18 @@ def counts():
     return totals
 
 
-def listings():
+def listings() -> dict[str, dict[str, float]]:
     """How many seconds the common listings take."""
     commands = ["host list", "host list --selector site=s1", "vm list --limit 20", "vm list"]
     commands += ["vm list --selector site=s1", "drain h0005 --dry-run"]
     return {each: spread(_timed(*each.split())[0] for _ in range(3)) for each in commands}
 
 
-def wave(numbers, bandwidth):
+def wave(numbers: range, bandwidth: str) -> dict[str, object]:
     """Drains these hosts at once, and says how long the commands took."""
     names = list(map(host_name, numbers))
 
-    def drain(name):
+    def drain(name: str) -> tuple[float, dict]:
         return _timed("drain", name, "--bandwidth", bandwidth, check=False)
 
     with ThreadPoolExecutor(len(names)) as pool:

@@ -7,6 +7,7 @@ import time
 
 import pytest
 from harness import DONE, FAILED, MIB, GuestClient, apply_herd, wait_until
+from harness.gate import Gate, host_call
 from harness.daemon import watch_end
 from harness.intruder import etcdctl
 
@@ -92,27 +93,35 @@ def test_the_dump_of_a_paused_guest_waits_for_its_reader(cluster, begin_dump):
     assert (dump.returncode, 1 + len(rest)) == (DONE, 128 * MIB)
 
 
-def test_a_deletion_that_one_host_would_refuse_deletes_nothing(cluster, begin_dump):
-    cluster.cli("template", "create", "small", "--host", "b", "--size", "1MiB")
+@pytest.fixture
+def unwilling(cluster):
+    """Host `a` answers for its paused VM web-0, but has no registry, and so agrees to no order."""
+    with Gate(cluster) as gate:
+        cluster.add_host("a", flags=("--etcd", gate.url))
+        cluster.add_host("b")
+        cluster.cli("template", "create", "small", "--host", "a", "--size", "1MiB")
+        cluster.cli("template", "copy", "small", "--to", "b")
+        cluster.cli("vm", "create", "web-0", "--host", "a", "--template", "small", "--paused")
+        gate.close_at(host_call("sync"))
+        gate.wait_until_closed()
+        yield
+
+
+def test_a_deletion_that_one_host_would_refuse_deletes_nothing(cluster, unwilling):
     cluster.cli("vm", "create", "other", "--host", "b", "--template", "small")
-    cluster.cli("vm", "pause", "web-0")
-    with begin_dump() as dump:
-        cluster.cli("vm", "delete", "other", "web-0", expect=FAILED)
-        dump.communicate()
-    assert sorted(cluster.vms()) == ["other", "web-0"]
+    assert cluster.vms()["web-0"]["state"] == "paused"
+    cluster.cli("vm", "delete", "other", "web-0", expect=FAILED)
+    assert cluster.placement() == {("a", "paused"), ("b", "running")}
 
 
 @pytest.mark.parametrize("order", ["pause", "resume"])
-def test_an_order_that_one_host_would_refuse_changes_no_vm(cluster, begin_dump, order):
-    cluster.cli("template", "create", "small", "--host", "b", "--size", "1MiB")
+def test_an_order_that_one_host_would_refuse_changes_no_vm(cluster, unwilling, order):
     flags = ["--paused"] if order == "resume" else []
     cluster.cli("vm", "create", "other", "--host", "b", "--template", "small", *flags)
-    before = cluster.vms()["other"]["state"]
-    cluster.cli("vm", "pause", "web-0")
-    with begin_dump() as dump:
-        cluster.cli("vm", order, "other", "web-0", expect=FAILED)
-        dump.communicate()
-    assert cluster.vms()["other"]["state"] == before
+    before = cluster.placement()
+    assert ("a", "paused") in before
+    cluster.cli("vm", order, "other", "web-0", expect=FAILED)
+    assert cluster.placement() == before
 
 
 def test_a_listing_can_go_by_what_the_hosts_have_published(cluster, herd):

@@ -126,6 +126,22 @@ class TransferTest : public testing::Test, public Environment {
   StampsLanded landed;
 };
 
+TEST_F(TransferTest, WhatAGuestWaitsForOvertakesAllThatWasChosenAhead) {
+  deliver(map());
+  Sender::Batch batch(*sender, /*message_pages=*/1, /*messages=*/kPages);
+  batch.add_shares();
+  for (int heat = 0; heat < kHeats; ++heat) batch.add_pages(kGuest, heat);
+  batch.enqueue();
+  for (const PageNumber page : {PageNumber{kPages - 1}, PageNumber{kShares - 1}}) {
+    ASSERT_FALSE(there[kGuest]->memory().present(page));
+    sender->hurry(kGuest, page);
+    Message message;
+    ASSERT_TRUE(sender->packer().pack(*sender->packer().take(), message));
+    deliver(message);
+    EXPECT_TRUE(there[kGuest]->memory().present(page));
+  }
+}
+
 TEST_F(TransferTest, ALostMapIsSentAgainAndOneThatLandedIsNot) {
   map();
   relink();

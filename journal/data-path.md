@@ -100,3 +100,13 @@ So four threads now compare the two, from the start of the drain. At its end the
 Any doubt falls back on the digest. A host that vouches for its copy still hashes it, since another host then deletes its own.
 
 An import hashes and fills one batch on three threads while the next is read. Its file is still written afterwards, with a sync for every 4 MiB.
+These are alternate runs with 1 GiB, at a load of 130 to 200 on 32 cores, in seconds:
+
+| | before | after |
+| --- | --- | --- |
+| A drain of a host with that template and no VMs, so with no copy to hide behind | 1.25, 1.21 | 0.72, 0.98 |
+| `template copy` | 6.1, 6.1 | 4.9, 3.7 |
+| `template create --size` | 1.8, 2.1 | 1.2, 1.3 |
+| `template create --from`, with the state folder in memory | 4.9 to 7.4 | 12.4 to 13.2 |
+
+The last was a loss: an upload's pieces are small, and each few got three threads. Such batches are now done on the reader's thread, as before. So `--from` has gained nothing yet.

@@ -70,6 +70,8 @@ class Batch {
     return ok();
   }
 
+  // An upload comes in small pieces, and threads for those would take longer than their work.
+  bool is_worth_threads() const { return slices_[0].to_fill.size() >= TemplateImage::kSlicePages; }
   // Two threads fill as fast as one hashes. The batch must stay as it is until they have ended.
   std::vector<Thread> start(Host& host, TemplateImage& image) const {
     std::vector<Thread> threads;
@@ -180,7 +182,8 @@ Status import_template(Host& host, TemplateImage& image, const TemplateIdentity&
     host.lock.unlocked([&] {
       threads.clear();
       if (!read.ok()) return;
-      if (frames.size() == known.pages) return batch.finish_here(host, image);
+      if (frames.size() == known.pages || !batch.is_worth_threads())
+        return batch.finish_here(host, image);
       threads = batch.start(host, image);
     });
     if (read == out_of_frames()) {

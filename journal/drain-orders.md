@@ -39,3 +39,18 @@ The bar is three quarters of what the runner-up offers, so near ties cost no sec
 
 Hosts that one command drains take turns within their site, the fullest first, and each waits only for the admissions
 of the one before.
+
+## What went wrong
+
+At first any leg that the registry would not open ended the order. So a short outage between two waves, or one VM whose
+rule needed the command's turn, stranded all later VMs. Only the first leg needs that strictness.
+
+## What is left
+
+- `plan/fate.h` sums up a drain for the command, the API and a roll. But a single migration's end is still judged in
+  `migration/report.cc`, `registry/records/account.cc`, `recovered_status.cc`, `forgotten_migration.cc` and
+  `control/client/migrations.cc`, by editing lists of names.
+- A roll shares the plan, but starts each leg itself, and so has a second, smaller loop.
+- A plan does not know which hosts can run a QEMU guest. Admission refuses, and the drain goes on.
+- A source cannot tell whether a silent destination's commit has won, and now says only that it has had no answer from
+  etcd. Meanwhile `vm show` still gives the destination's address, which closes every connection.

@@ -54,6 +54,16 @@ A guest pays for its splits afterwards, and could owe 8 MiB. So one that wrote s
 Each private page of a moved guest cost two faults when it was first written. An independent check found that a guest of 4 GiB then took 7 to 9 s to read its memory once, and 0.2 to 0.3 s
 if the keeper had put the pages in place by itself. `Pager::settle_in_some` now does that after the commit. We have not repeated that measurement.
 
+## Twenty guests
+
+Twenty Redis guests of 256 MiB, from a template with 10,000 values of zeros, moved there and back once at 1 Gbit/s, each under a client that appended and read. No connection broke.
+The machine had 32 cores and a load of 133, so only the bytes count.
+
+| move | s | MiB sent, and sent back | MiB of frames before and after, of which 1,280 are for QEMU itself | clients' longest wait, median and worst, s |
+| --- | --- | --- | --- | --- |
+| To a host without the template | 3.7 | 45, 39 | 1,456, 1,465 | 0.89, 1.79 |
+| Back again | 2.0 | 17, 14 | 1,465, 1,470 | 0.52, 1.06 |
+
 ## Steadiness
 
 The first 15 tests that CI runs passed 20 times of 20, six at a time, on 32 cores at a load of 80 to 120. They take about 170 s of one worker. The test of saves came later, and also passed 20 times of 20. The others have the mark `thorough`.

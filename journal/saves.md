@@ -53,3 +53,5 @@ when waiting for a neighbour could not help, since a save is an outage.
 - A spent save whose record had moved on made its VMs impossible to delete.
 - Drafts were left behind.
 - A save that could not be read was called lost, though the next read might succeed.
+- If the disk would neither sync a failed save nor remove it, a power cut just afterwards resumed it, and undid writes. The registry is now told at once.
+- A VM that had resumed without the registry was ahead of its record, which its deletion then left behind.

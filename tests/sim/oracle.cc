@@ -146,9 +146,11 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& name = life.record->name();
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
-  const Copy* const resident = life.copy_that_is(Standing::kResident);
+  const Copy* resident = life.copy_that_is(Standing::kResident);
+  if (resident == nullptr) resident = life.copy_that_is(Standing::kSaved);
   if (life.may_be_saved && (resident ? resident : life.copies.back())->machine().name() == owner &&
-      (life.move == nullptr || life.move->ending))
+      (life.move == nullptr || life.move->ending ||
+       (life.epoch_may_lead && resident && owner == life.move->source->name())))
     return chronicle.reach(
         "a save was used up");  // `check_owner` objects to a guest in the old epoch.
   if (life.revived_on == owner)

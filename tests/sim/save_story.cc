@@ -208,8 +208,9 @@ class SaveStory {
       if (!world_.await(is_back, 5s, 10ms))
         world_.chronicle.violation("P13: {} was saved, and is lost", vm);
     }
+    world_.scheduler.sleep(1s);  // A file that was found late may still be being read.
     const auto saved = [&] {
-      return host_.agent().hypervisor().select(&Vm::is<copy_state::Saved>);
+      return host_.agent().hypervisor().select([](const Vm& vm) { return vm.saved.has_value(); });
     };
     for (int tries = 0; tries < 100 && !saved().empty(); ++tries, world_.scheduler.sleep(200ms)) {
       const std::string name = saved().front()->name();
@@ -305,6 +306,9 @@ class SaveStory {
       impose(*dice_.one_of({&trouble.cuts, &trouble.timeouts, &trouble.stale_reads}), length);
     } else if (const auto copies = host_.copies(&Copy::alive); !copies.empty()) {
       Copy& copy = *dice_.pick(copies);
+      // A paused guest leaves no other trace of having resumed.
+      if (fault == 7 && copy.is(Standing::kResident) && copy.metadata().paused)
+        saved_at_.erase(copy.name());
       if (fault == 7) return world_.kill_slowly(copy, dice_.scale(1us, 200ms));
       ++copy.process().freezes;
       world_.scheduler.sleep(length);

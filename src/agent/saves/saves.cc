@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/batches.h"
 
 namespace caravan {
 namespace {
@@ -15,6 +18,8 @@ constexpr Duration kScanInterval = 2s;
 
 bool is_whole(const std::string& file) { return file.ends_with(SavedGroup::file_of("")); }
 
+bool is_draft(const std::string& file) { return file.ends_with(Saves::draft_of("")); }
+
 bool is_sound(const std::shared_ptr<Vm>& vm) {
   return vm->saved->condition == SaveNote::Condition::kSound;
 }
@@ -22,11 +27,36 @@ bool is_sound(const std::shared_ptr<Vm>& vm) {
 // It is stopped for a file, or has been loaded from one.
 bool is_halfway(const Vm& vm) { return vm.is<copy_state::Saved>() && !vm.saved; }
 
-// A file that `may_have_it` must never undo what it does from here on. So it goes into the next
-// epoch, which the registry learns from the host's inventory.
-void let_run(Vm& vm, bool may_have_it) {
-  if (may_have_it) vm.metadata().epoch = Epoch{raw(vm.metadata().epoch) + 1};
-  vm.take_residence();
+// A file that may have the VM must never undo what it does from here on. The registry learns the
+// epoch from the host's next inventory.
+void raise_epoch(Vm& vm) { vm.metadata().epoch = Epoch{raw(vm.metadata().epoch) + 1}; }
+
+// A power cut may come before that inventory, so the registry is told now, if it answers.
+void outdate(Host& host, std::span<const std::shared_ptr<Vm>> guests) REQUIRES(host_lock) {
+  std::vector<records::Vm> records;
+  for (const auto& vm : guests) {
+    records.push_back(host.record_of(*vm));
+    raise_epoch(*vm);
+  }
+  host.lock.unlocked([&] {
+    for (const auto some : batches_of<records::Vm>(records, kMaxGroup))
+      host.registry.spend_saves(some).IgnoreError();
+  });
+}
+
+// If it fails, the file is one of the `troubles`, so that later scans see to it.
+Status remove_file(const SaveSite& site, const std::string& file,
+                   std::map<std::string, std::string>& troubles) REQUIRES(host_lock) {
+  Status removed;
+  site.host.lock.unlocked([&] {
+    removed = site.folder.remove(file);
+    if (removed.ok()) removed = site.folder.sync();
+  });
+  troubles.erase(file);
+  if (!removed.ok())
+    troubles[file] =
+        fmt::format("{} cannot be removed: {}", site.folder.path_of(file), message_of(removed));
+  return removed;
 }
 
 }  // namespace
@@ -38,12 +68,12 @@ bool Saves::any_in(SaveFolder& folder) {
 }
 
 void Saves::open() {
-  for (const std::string& file : site_.folder.list().value_or(Names())) {
-    if (file.ends_with(draft_of(""))) site_.folder.remove(file).IgnoreError();
-  }
   const Locked locked(host_.lock);
   const bool all_known = scan();
-  for (const auto& vm : host_.hypervisor.select(is_halfway)) let_run(*vm, !all_known);
+  for (const auto& vm : host_.hypervisor.select(is_halfway)) {
+    if (!all_known) raise_epoch(*vm);
+    vm->take_residence();
+  }
   host_.platform.spawn("saves", [this] { keep(); });
 }
 
@@ -61,6 +91,8 @@ bool Saves::scan() {
     return false;
   }
   std::erase_if(troubles_, [&](auto& each) { return std::ranges::count(*files, each.first) == 0; });
+  Names drafts;
+  if (holds_ == 0) std::ranges::copy_if(*files, std::back_inserter(drafts), is_draft);
   for (const std::string& file : *files) {
     const std::string id = file.substr(0, file.rfind('.'));
     if (!is_whole(file) || known_.contains(id)) continue;
@@ -72,8 +104,11 @@ bool Saves::scan() {
                             absl::IsDataLoss(taken) ? "damaged" : "of no use", message_of(taken)));
     }
   }
-  return troubles_.empty() &&
-         std::ranges::all_of(kept_, [](const auto& kept) { return kept->group->all_listed(); });
+  const bool all_known =
+      std::ranges::none_of(troubles_ | std::views::keys, is_whole) &&
+      std::ranges::all_of(kept_, [](const auto& kept) { return kept->group->all_listed(); });
+  for (const std::string& draft : drafts) remove_file(site_, draft, troubles_).IgnoreError();
+  return all_known;
 }
 
 void Saves::note_trouble(const std::string& file, const std::string& what) {
@@ -101,12 +136,8 @@ Status Saves::commit(const std::string& id, std::span<const std::shared_ptr<Vm>>
   });
   if (committed.ok()) committed = take_on(id);
   if (committed.ok()) return ok();
-  Status removed;
-  host_.lock.unlocked([&] {
-    removed = site_.folder.remove(file);
-    if (removed.ok()) removed = site_.folder.sync();
-  });
-  for (const auto& vm : guests) let_run(*vm, !removed.ok());
+  if (!remove_file(site_, file, troubles_).ok()) outdate(host_, guests);
+  for (const auto& vm : guests) vm->take_residence();
   known_.erase(id);
   return committed;
 }

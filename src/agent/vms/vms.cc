@@ -56,6 +56,7 @@ Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrde
 struct Doomed {
   std::vector<records::Vm> records;
   std::vector<std::shared_ptr<Vm>> vms;
+  std::vector<records::Vm> pending;  // What an inventory may make of some records at any moment.
 };
 
 Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
@@ -79,8 +80,10 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
     records::Vm record = alive.ok() ? host.record_of(**alive) : *recorded;
     // A save that has been used up is behind its record, and one that resumed unheard is ahead.
     if (alive.ok() && recorded != owned.end() && recorded->uid() == record.uid() &&
-        ((*alive)->saved || recorded->epoch() < record.epoch()))
+        ((*alive)->saved || recorded->epoch() < record.epoch())) {
+      if (recorded->epoch() < record.epoch()) doomed.pending.push_back(record);
       record = *recorded;
+    }
     if (!is_meant(order, name, record.uid())) {
       if (order.if_present()) continue;
       return namesake(host, name);
@@ -234,8 +237,11 @@ Status delete_vms(Host& host, const api::VmOrder& order) {
   for (const auto& vm : vms) vm->activity = Activity::kDeleting;
   Status removed;
   // Should this agent end before the guests do, the next one must not take them for forgotten.
-  host.lock.unlocked(
-      [&] { removed = with_doubt_about_deletion(tombstone(host.registry, doomed)); });
+  host.lock.unlocked([&] {
+    removed = with_doubt_about_deletion(tombstone(host.registry, doomed));
+    if (removed.ok() && !doomed.pending.empty())
+      host.registry.tombstone_vms(doomed.pending).IgnoreError();
+  });
   for (const auto& vm : vms) {
     vm->activity = Activity::kNone;
     if (removed.ok()) host.hypervisor.destroy(*vm);

@@ -80,6 +80,7 @@ Once, while an unrelated file system of the machine was frozen, seven agents did
 
 Independent checks saw these once, or read them in the code, and had no time for them.
 
+- A `vm label` can exit with 0 and leave no event, if its machine hears nothing from the members just then ([check-of-0.3.0.md](check-of-0.3.0.md)). It has no test.
 - Listings use plain reads, which may be stale after a member was paused. None of 1,512 answers around 189 pauses was.
 - A host's name that was deleted before the snapshot, and used again after it, is not awaited through the members' notes.
 - Without `--bandwidth`, a pause of either host at the start of a loan may pass for clients that outrun the link, and the drain then goes on without loans.

@@ -1,0 +1,56 @@
+# The independent check of 0.3.0's first features
+
+An AI model that had not written the new engine, the drain's order, the saves or the members' memory held them to the promises with
+[tests/check](../tests/check/README.md). Its verdicts are model-labelled. It had written the mends in [wrong-answers.md](wrong-answers.md), so this is
+no independent check of those. The machine had 32 cores and a load of 130 to 250.
+
+**No acknowledged write was lost, no refused write was executed, and no VM ran twice.**
+
+| build | trials | migrations | faults | requests | findings |
+| --- | --- | --- | --- | --- | --- |
+| the engine and real guests, just before f7aa1b11 | 16 | 238 | 419 | 3.1 million | none |
+| 278b9c97 | 27 | 604 | 723 | 5.5 million | an agent froze in three trials, and crashed in one |
+| b757c888, with 0580a76d | 18 | 500 | 300 | 3.2 million | one event was missing |
+| adee2484 | 8 | 208 | 63 | 2.0 million | none |
+
+The drills' own faults and their ledgers' requests are not in these counts. Three drills are new: `split_ledger`, `deadline_ledger` and `save_ledger`.
+
+## What it found
+
+**A source's agent froze for good as a link closed.** The timeline asks the link for its bottleneck under the host's lock. `Link::close` held the
+link's mutex while it joined pumps that were waiting for the host's lock. The simulator could not see that, since it has no `Link`. The stacks of two
+frozen agents showed it, and b757c888 mends it. The test is `Links.SayHowTheyAreDoingWhileTheirClosingWaitsForAPump`, which fails without the mend.
+
+**An agent crashed as it resumed a save.** The faulting address was in `pthread_detach`, which reads a thread that may have ended and unmapped its
+stack. Threads now begin detached (0580a76d). It was seen once, and has no test, since we cannot time that race.
+
+**A `vm label` left no event,** when the operator's machine heard nothing for four seconds in mid-command (churn, seed 67100). The event is a
+write of its own, after the labels'. It is open.
+
+The check itself was wrong twice. It took a drain's sums for the status of its first migration, and a drill could destroy the only copy of the template
+that later ones need. Both are corrected.
+
+## Guests of full size
+
+Three VMs of 4 GiB, whose template both hosts held, were drained five times at 1 Gbit/s and then saved, at b757c888. Each had four clients with ledgers, and one
+also had `redis-benchmark` with 20 pipelines. One destination was frozen for 4 s, and one lent process was killed, which aborted that drain. None of 75,540
+acknowledged writes was lost, and no connection broke before the save. The worst stalls were 0.3 to 0.66 s, on that busy machine. This was one run.
+
+## Earlier reproductions
+
+Of 194 scripts of earlier bugs, 189 held at 278b9c97. Four of the rest held once the freeze was mended, and the other is the known slow return of gaps.
+Of 46 at adee2484, 44 held, and two could not run without `faketime`.
+
+## What was not checked
+
+Real guests, `fleet rebalance`, `drain --to-disk` under faults, rolls that split or save, and an upgrade under load. The scripts of earlier bugs in security were not run.
+
+## Tests that became less strict
+
+- `./dev test` leaves the planted bugs, the fuzzers and the cluster tests under the thread sanitizer to `--all`.
+- `ChangesInEtcd.AreThoseBetweenTwoRevisions` has gone, and `Presence` still calls `Store::changes`.
+- The test of a damaged save flips a bit in every 64 KiB of half the file, where it changed one place.
+- The simulator's judge skips the sharing of a VM that was saved later, lets a save's epoch lead the registry's, and forgets old disks after a forced resume.
+- A retired process has a minute to let go of the arena, where it had to have done so at once.
+- The row "only the hottest" of the planner's table needs resends now.
+- Of the new scenarios, `crowd`, `herd`, `packed` and `sandboxes` are in no test of real processes that goes through the scenarios.

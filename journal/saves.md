@@ -55,3 +55,15 @@ when waiting for a neighbour could not help, since a save is an outage.
 - A save that could not be read was called lost, though the next read might succeed.
 - If the disk would neither sync a failed save nor remove it, a power cut just afterwards resumed it, and undid writes. The registry is now told at once.
 - A VM that had resumed without the registry was ahead of its record, which its deletion then left behind.
+
+## Figures
+
+`bench/save` times a save and a resume, and then direct I/O of as many bytes on the same disk. This is one run of lumenfield at 1/64, which is 1.13 GiB, on 32 cores
+with a load of about 200. The times include the command's start, or the agent's. **They miss their goals, and none was taken on a quiet machine.**
+
+| | measured | goal |
+| --- | --- | --- |
+| file over footprint | 1.017 | 1.02 |
+| save over the disk | 1.74 (1.37 s) | 1.15 |
+| resume over the disk | 2.42 (1.76 s) | 1.15 |
+| the dry run's forecast | 27% too low | within 20% |

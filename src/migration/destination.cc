@@ -217,6 +217,7 @@ void Destination::report_overdue() {
 }
 
 void Destination::on_new_link() {
+  if (importer_) importer_->lander().set_open(false);  // Until this link is proven.
   for (const GuestIndex guest : group().indexes()) {
     if (borrower_) borrower_->retell_waits(guest);
   }

@@ -207,8 +207,12 @@ wire::Ready Importer::ready() const {
 
 // Filling.
 
+// A few differences fit into a small packet, and cross a path that drops all large ones. So it
+// takes a page's worth of bytes to prove a new link, and until then every message comes this way.
 Status Importer::land(const wire::Frames& frames, const Payload& payload) {
-  lander_.set_open(true);
+  if (payload.size() >= kPageBytes) destination_.prove_link();
+  const auto* const up = std::get_if<protocol::link::Up>(&protocol_.state().facts.link);
+  lander_.set_open(up == nullptr || !up->give_up_at);
   RETURN_IF_ERROR(despite_pins([&] {
     Status landed;
     host_.environment().concurrently(
@@ -229,7 +233,6 @@ void Importer::hear_lander() {
 
 void Importer::serve_landed() {
   constexpr size_t kWorthASweep = 8;  // On a slower link the ticks are enough for the audit.
-  destination_.prove_link();
   if (huge_pages_.has_work() || landed_since_work_ >= kWorthASweep) {
     landed_since_work_ = 0;
     destination_.wake(Duty::kWork);

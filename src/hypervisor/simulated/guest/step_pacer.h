@@ -18,7 +18,9 @@ class StepPacer {
   // The times of the guest's last and next step say where it is, even after a rollback.
   void advance(Instant now, double last_step_time, double next_step_time) {
     time_ += to_seconds(now - now_);
-    time_ = std::min(std::max(time_, last_step_time), next_step_time + tick_s_ + kBacklogS);
+    // Another host's clock was ahead, and nothing says how long the guest has waited there already.
+    if (time_ < last_step_time) time_ = std::max(last_step_time, next_step_time - kLongestTickS);
+    time_ = std::min(time_, next_step_time + tick_s_ + kBacklogS);
     now_ = now;
   }
 

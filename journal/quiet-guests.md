@@ -73,3 +73,8 @@ A fault in our script lost that machine's profiles, and the runs that were to sh
 - With 4,000 guests the copy ran at only 1.1 GB/s, and the guests were rationed. We have no profile of that.
 - The planner goes by the rate that it measures, so on a starved machine it still takes a slow processor for a slow link. With 150 threads waiting for 32 cores, `crowd` went down the whole ladder, and committed after 71 s.
 - A large guest that writes in bursts is no faster.
+
+## A standstill of 5.02 s
+
+Seed 871 of the random planner found a guest of three steps a second that took none for too long. Its clock on the destination had been ahead of the one at home, so after a recall it waited a whole interval afresh,
+and was then stopped for 4.8 s without a loan. A guest that comes home ahead of its clock now takes its next step within 20 ms (`StepPacer.*`). We worked the cause out from the seed's trace. The mend changes that seed's timing, so its passing shows little.

@@ -94,6 +94,22 @@ The independent checks, testers and reviews that the entries name were AI models
 | [clients-stay-on-the-source.md](clients-stay-on-the-source.md) | Why a lent VM's requests are forwarded, and what becomes of them at the commit |
 | [bug-clients-swamp-a-loan.md](bug-clients-swamp-a-loan.md), [bug-late-take-back.md](bug-late-take-back.md) | Clients that ask for more than a loan carries; a take-back that came a second late |
 | [bug-rate-of-a-dead-link.md](bug-rate-of-a-dead-link.md) | A rate of sending that outlived its link |
+| [real-guests.md](real-guests.md), [qemu-again.md](qemu-again.md) | Stock QEMU behind the boundary; its clones, mappings, processor and clock |
+| [qemu-isolation.md](qemu-isolation.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, and what users met |
+| [frames-as-requests.md](frames-as-requests.md) | How a QEMU guest is lent through the clients' queue |
+| [deadline.md](deadline.md) | The first design of a drain with a deadline |
+| [roll-without-a-spare.md](roll-without-a-spare.md) | The first design for rolling a full site |
+| [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |
+| [crowd.md](crowd.md) | What each guest of a crowd costs |
+| [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
+| [streams.md](streams.md) | Streams without the host's lock |
+| [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |
+| [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
+| [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |
+| [lineage.md](lineage.md) | Private pages cross as differences from their template |
+| [differences.md](differences.md) | Small writes go back as lines |
+| [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
+| [catalogue.md](catalogue.md) | Reads from a member's memory, and writes in batches |
 | [saves.md](saves.md) | Saving a host to its disk, and resuming it once |
 | [rebalance.md](rebalance.md) | Evening a site out |
 | [switching-off.md](switching-off.md) | Who may say that a host can be switched off |
@@ -108,24 +124,9 @@ The independent checks, testers and reviews that the entries name were AI models
 
 | entry | subject |
 | --- | --- |
-| [real-guests.md](real-guests.md), [qemu-again.md](qemu-again.md) | Stock QEMU behind the boundary; its clones, mappings, processor and clock |
-| [qemu-isolation.md](qemu-isolation.md), [mortal-copies.md](mortal-copies.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, copies that die with their process, and what users met |
-| [lending-real-guests.md](lending-real-guests.md), [disks.md](disks.md) | Loans and turns of QEMU guests; cloud images, overlays and stopped VMs |
-| [frames-as-requests.md](frames-as-requests.md) | How a QEMU guest is lent through the clients' queue |
-| [deadline.md](deadline.md) | The order, waves, forecast and neighbours of a drain with a deadline |
-| [roll-without-a-spare.md](roll-without-a-spare.md) | Rolling a full site |
-| [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |
-| [crowd.md](crowd.md) | What each guest of a crowd costs |
-| [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
-| [streams.md](streams.md) | Streams without the host's lock |
-| [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |
-| [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
-| [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |
-| [lineage.md](lineage.md) | Private pages cross as differences from their template |
-| [differences.md](differences.md) | Small writes go back as lines |
+| [disks.md](disks.md) | Cloud images, overlays and stopped VMs |
+| [mortal-copies.md](mortal-copies.md), [lending-real-guests.md](lending-real-guests.md) | Spares for copies that die with their process, and a loan that only QEMU guests had |
 | [prepared-copy.md](prepared-copy.md) | A copy that is kept in step for a later drain |
 | [moving-disks.md](moving-disks.md) | A disk as more pages, its log on loan, and the commit under power cuts |
 | [local.md](local.md) | A drain without the centre |
 | [joining.md](joining.md) | Tokens, renewal by the members, and the drainer |
-| [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
-| [catalogue.md](catalogue.md) | Reads from a member's memory, and writes in batches |

@@ -48,9 +48,30 @@ Real guests, `fleet rebalance`, `drain --to-disk` under faults, rolls that split
 ## Tests that became less strict
 
 - `./dev test` leaves the planted bugs, the fuzzers and the cluster tests under the thread sanitizer to `--all`.
-- `ChangesInEtcd.AreThoseBetweenTwoRevisions` has gone, and `Presence` still calls `Store::changes`.
 - The test of a damaged save flips a bit in every 64 KiB of half the file, where it changed one place.
 - The simulator's judge skips the sharing of a VM that was saved later, lets a save's epoch lead the registry's, and forgets old disks after a forced resume.
 - A retired process has a minute to let go of the arena, where it had to have done so at once.
 - The row "only the hottest" of the planner's table needs resends now.
 - Of the new scenarios, `crowd`, `herd`, `packed` and `sandboxes` are in no test of real processes that goes through the scenarios.
+
+## A second reading of the changed tests
+
+Another AI model, which had written none of Caravan, read the changes to existing tests that nobody had checked. Its verdicts are model-labelled.
+
+| commit | test | verdict |
+| --- | --- | --- |
+| 4df39f85 | `test_a_roll_halts_when_too_many_hooks_fail` | It was looser, since two failures now also reach `--max-unavailable`. It asserts the reason now. |
+| 4df39f85 | `RollTest`, `test_hosts`, the ports, the namesake in `test_second_copies` | As strict. They state the new behaviour as exactly as the old. |
+| 4df39f85, f7aa1b11 | `StoreFile`, and four known defects that became plain tests | Stricter. |
+| a947bd30 | The refusals in `test_vm_commands` | They were looser: a whole host refused, and no longer one busy VM. `test_nor_does_one_that_names_a_vm_that_is_busy` has that again. |
+| b0931964 | The oracle | A little looser. Once a story has let epochs lead, it accepts a new record for a source that has the VM, even while a move is open. |
+| b0931964 | The story of saves | A little looser. A paused VM that is killed while it is resident counts as having resumed, and copies that are half saved are not cleared away. |
+| 278b9c97 | `Order`, the fuzzer, `Trap` | As strict. The old case of a full connection has another answer by design, and its later write is still held back. |
+| 278b9c97 | Two scripts of defects | Removed with their defects. `Order`, `LentRequests` and `AcrossTheCommit` have the cases, but not on real processes. |
+| 278b9c97 | `test_a_large_scenario_commits_at_a_small_scale` | Narrower. It keeps its limits by `--compress off`, so of the large scenarios only `collected` runs with the default. |
+| 7f5057ec | `ChangesInEtcd` | As strict. It is `CatalogueTest.GivesTheChangesBetweenTwoRevisions` now, on the store that members use. |
+
+Two new tests had a race, which was found by reading. A damaged save was put right by rewriting the whole file under an agent that keeps reading it.
+And the VMs of a rebalance grew between their creation and their pause, so on a slow machine the last would not have fitted.
+
+Two new exceptions, to P4 and P13, were cases in which a protocol can do better. They are [open bugs](open.md) now.

@@ -7,6 +7,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
+1. **A failed save whose file the disk will not remove can resume, and undo later writes,** if the host loses its power before it next reaches the registry. That is against P13 ([saves.md](saves.md#what-the-seeds-found)).
+   The VMs run on before anything lasting says that the file is outdated. To keep them stopped until the disk or the registry has taken that would mend it, at the price of an outage. It has no test.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
@@ -32,7 +34,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
-1. **With over 200 hosts for each member, published figures can be older than 10 s,** since a tick stores only ten hosts' figures to spare etcd ([presence.md](presence.md)). This was only read in the code, and has no test.
+1. **A `vm label` can exit with 0 and leave no event,** if its machine hears nothing from the members just then. The event is a write of its own, after the labels' ([check-of-0.3.0.md](check-of-0.3.0.md)). It has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends
@@ -44,6 +46,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A drain ends that should go on
 
+1. **A destination whose free frames are scattered can refuse a QEMU guest that fits,** for want of mappings, since `transfer/layout.h` needs whole free blocks ([frames-as-requests.md](frames-as-requests.md#what-is-still-to-do)). It has no test.
 1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and loses time before it goes on to another. Only a trial start would tell.
 1. **If a roll's drain with `--commit each` aborts half done, its retry can take the rest to another host,** and the roll ends `incomplete`. The schedule avoids a destination that has failed, and the second move does not know of the first half: `half-done-drain-leaves-a-roll-incomplete`.
 1. **120 migrations at once lose links on a busy machine.** Most links come back, but 2 of the 120 aborted in a run at a load of 135, and their VMs ran on. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
@@ -52,6 +55,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A client waits for too long, or its request fails
 
+1. **A client may wait for up to 5 s on a short path, where P4 allows 1 s,** if clients ask for more than the link carries and the group is too large to stand still for its audit. Its loan is then kept as a last resort ([loan-windows.md](loan-windows.md)). The test is `Patience.KnownDefectALastResortKeepsToTheSecondOfP4Too`.
+1. **If the source's QEMU dies during a loan, its guest has no network until the commit,** since the keeper that has the tap ends with it ([frames-as-requests.md](frames-as-requests.md)). It has no test.
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
 1. **A connection with a megabyte of writes waiting is closed if the commit comes while it proves that it is open.** The write is not executed ([the entry](busy-pipelines.md)). The test is `Order.KnownDefectNorDoesACommitCloseOneThatIsProvingItself`.
 1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced, and neither has a test.
@@ -60,6 +65,9 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### An agent or a host is burdened
 
+1. **At 10,000 hosts, an overload of the registry can sustain itself.** A wave of 1,000 drains overloaded the members for over two minutes. A restart of all agents took 77 s, and gave up 3,140 live hosts for a while, since a host that waits dials the next member too
+   ([catalogue.md](catalogue.md#what-stands-in-the-way)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
+1. **`touching` keeps 63% of its work, where the goal is 95%.** Each of its writes splits a frame and waits for the agent, which we suspect and have not traced ([lineage.md](lineage.md)). Only its benchmark shows it.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.
 
@@ -80,7 +88,6 @@ Once, while an unrelated file system of the machine was frozen, seven agents did
 
 Independent checks saw these once, or read them in the code, and had no time for them.
 
-- A `vm label` can exit with 0 and leave no event, if its machine hears nothing from the members just then ([check-of-0.3.0.md](check-of-0.3.0.md)). It has no test.
 - Listings use plain reads, which may be stale after a member was paused. None of 1,512 answers around 189 pauses was.
 - A host's name that was deleted before the snapshot, and used again after it, is not awaited through the members' notes.
 - Without `--bandwidth`, a pause of either host at the start of a loan may pass for clients that outrun the link, and the drain then goes on without loans.
@@ -103,7 +110,6 @@ These are leads from reading 0.1.0. Nobody has reproduced them, or checked them 
 
 These were noted while the registry was built. They have no tests, and were not checked again.
 
-- If the agents of 10,000 hosts restart at once while a member is dead, they overload the registry for over a minute and a half. With 1,000 drains at once, live hosts may be called `unreachable` ([ten-thousand-hosts.md](ten-thousand-hosts.md)).
 - A host that dies together with the member that hears it is given up after 8 to 10 s, and not 5.
 - Operators' transactions carry no generation. A host's certificate that is unused in a generation can begin one recovery.
 - A host can reserve the free ports of any address that it registers as its own, and can fill etcd in some hours.

@@ -28,6 +28,7 @@ The registry and the mends stay. These commits take the rest out:
 | 52777e92 | The speed work on templates and listings |
 | 9c7fa371, with b8ed0f42 and d7f60547 | The engine's speed work and the new planner |
 
+Much of this came back in 0.3.0, and [the journal's index](README.md#work-that-is-no-longer-in-the-tree) lists what has not.
 To bring a feature back, revert its commit, and look in those named "Remove what was left of the features that were taken out". Only the tree after the last removal was built and tested, so a revert will need some work.
 The name of a VM's template went with 7688188d, and came back in 5ffa0c66, since the report of a lost VM needs it.
 

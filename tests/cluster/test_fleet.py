@@ -142,7 +142,7 @@ def test_a_roll_halts_when_too_many_hooks_fail(cluster, fleet):
     roll = cluster.cli(
         "fleet", "roll", "--no-restart", "--exec", "echo noise; exit 3", *flags, expect=FAILED
     )
-    assert roll["state"] == "halted"
+    assert roll["state"] == "halted" and "--max-failures" in roll["reason"]
     assert list(fleet.steps().values()) == ["failed", "failed", "pending", "pending"]
     assert fleet.hosts_that_are("cordoned") == {"oslo0", "oslo1"}
     assert "has not ended" in cluster.cli.error("fleet", "roll", expect=FAILED)

@@ -54,15 +54,9 @@ def test_a_rebalance_relieves_vms_that_wait_for_memory(cluster):
     a = add(cluster, "a", 0, "4MiB")
     add(cluster, "b", 0, "4MiB")
     cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
-    cluster.cli(
-        "vm", "create", "v0", "--host", "a", "--template", "t", *SPLITTER, "--writes-per-s", 100
-    )
-    cluster.cli("vm", "pause", "v0")
-    for name in ("v1", "v2", "v3"):
-        cluster.cli(
-            "vm", "create", name, "--host", "a", "--template", "t", *SPLITTER, "--writes-per-s", 100
-        )
-        cluster.cli("vm", "pause", name)
+    flags = ("--host", "a", "--template", "t", *SPLITTER, "--writes-per-s", 100)
+    for i in range(4):  # Paused, or the first would take the room of the last.
+        cluster.cli("vm", "create", f"v{i}", *flags, "--paused")
     cluster.cli("vm", "resume", *cluster.vms())
     wait_until(lambda: a.show()["vms_waiting_for_memory"], "the host to fill")
 

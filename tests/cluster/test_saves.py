@@ -153,7 +153,8 @@ def test_a_damaged_save_never_runs(cluster, herd):
     file.write_bytes(bytes(8) + sound[8:])
     a.start()
     wait_until(lambda: f"{file} is damaged" in cluster.vms()["web-0"]["note"], "the file's name")
-    file.write_bytes(sound)
+    with file.open("r+b") as mended:  # The agent keeps reading it, so it must never be cut short.
+        mended.write(sound[:8])
     wait_for(cluster, ("a", "running"))
     writers.assert_nothing_lost()
     cluster.assert_no_leaks()

@@ -7,8 +7,8 @@ import time
 
 import pytest
 from harness import DONE, FAILED, MIB, GuestClient, apply_herd, wait_until
-from harness.gate import Gate, host_call
 from harness.daemon import watch_end
+from harness.gate import Gate, host_call
 from harness.intruder import etcdctl
 
 READER_PATIENCE_S = 3
@@ -122,6 +122,20 @@ def test_an_order_that_one_host_would_refuse_changes_no_vm(cluster, unwilling, o
     assert ("a", "paused") in before
     cluster.cli("vm", order, "other", "web-0", expect=FAILED)
     assert cluster.placement() == before
+
+
+def test_nor_does_one_that_names_a_vm_that_is_busy(cluster):
+    cluster.add_hosts("a", "b", "c")
+    (busy,) = apply_herd(cluster, "--paused", size="16MiB", count=1, private_fraction=0.5)
+    cluster.cli("template", "create", "small", "--host", "c", "--size", "1MiB")
+    cluster.cli("vm", "create", "awake", "--host", "c", "--template", "small")
+    cluster.cli("vm", "create", "asleep", "--host", "c", "--template", "small", "--paused")
+    drain = cluster.cli("drain", "a", "--to", "b", "--bandwidth", "1mbit", "--detach")
+    cluster.cli("migration", "pause", drain["id"])
+    for order, other in (("pause", "awake"), ("resume", "asleep"), ("delete", "awake")):
+        assert busy in cluster.cli.error("vm", order, other, busy, expect=FAILED)
+        states = {name: vm["state"] for name, vm in cluster.vms().items() if name != busy}
+        assert states == {"awake": "running", "asleep": "paused"}
 
 
 def test_a_listing_can_go_by_what_the_hosts_have_published(cluster, herd):

@@ -1,5 +1,6 @@
 #include "migration/loan/patience.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace caravan {
@@ -15,6 +16,11 @@ TEST(Patience, WithALastResortLastsWhileThatAnswers) {
   EXPECT_GT(end_of_patience({kAsked, kAsked + 1500ms, true}), kAsked + 2s);
   EXPECT_LT(end_of_patience({kAsked, kAsked + 100ms, true}), kAsked + 1100ms);
   EXPECT_EQ(end_of_patience({kAsked, kAsked - 1min, true}), end_of_patience({kAsked}));
+}
+
+TEST(Patience, KnownDefectALastResortKeepsToTheSecondOfP4Too) {
+  const Instant end = end_of_patience({kAsked, kAsked + 700ms, true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(end, kAsked + 1s), "kAsked");
 }
 
 TEST(Patience, EvenThenLeavesTimeForALeaseWithinTheLongestStop) {

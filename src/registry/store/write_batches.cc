@@ -100,7 +100,17 @@ Result<Store::Reply> WriteBatches::write(const Transaction& transaction) {
   batch->writes.push_back(&transaction);
   batch->keys.add(transaction);
   batch->operations = std::max(batch->operations, operations);
-  if (index == 0) lead(*batch, lock);
+  if (index == 0) {  // The first to join a batch sends it.
+    if (under_way_ < kMostUnderWay ||
+        !batch->changed.wait_for(lock, longest_wait_, [&] { return batch->may_go; }))
+      release_all();
+    lock.unlock();
+    Result<std::vector<Store::Reply>> sent = send_(batch->writes);
+    lock.lock();
+    batch->replies = std::move(sent);
+    batch->changed.notify_all();
+    if (--under_way_ < kMostUnderWay) release_all();
+  }
   batch->changed.wait(lock, [&] { return batch->replies.has_value(); });
   lock.unlock();
 
@@ -114,23 +124,12 @@ Result<Store::Reply> WriteBatches::write(const Transaction& transaction) {
 }
 
 // All batches that wait go together, so writes that cannot share one do not queue for each other.
-void WriteBatches::lead(Batch& batch, MutexLock& lock) {
-  const auto release_all = [&]() REQUIRES(mutex_) {
-    for (const std::shared_ptr<Batch>& each : std::exchange(waiting_, {})) {
-      ++under_way_;
-      each->may_go = true;
-      each->changed.notify_all();
-    }
-  };
-  if (under_way_ < kMostUnderWay ||
-      !batch.changed.wait_for(lock, longest_wait_, [&] { return batch.may_go; }))
-    release_all();
-  lock.unlock();
-  Result<std::vector<Store::Reply>> replies = send_(batch.writes);
-  lock.lock();
-  batch.replies = std::move(replies);
-  batch.changed.notify_all();
-  if (--under_way_ < kMostUnderWay) release_all();
+void WriteBatches::release_all() {
+  for (const std::shared_ptr<Batch>& each : std::exchange(waiting_, {})) {
+    ++under_way_;
+    each->may_go = true;
+    each->changed.notify_all();
+  }
 }
 
 size_t WriteBatches::waiting() const {

@@ -38,7 +38,7 @@ class WriteBatches {
   struct Batch;
 
   Result<Store::Reply> send_alone(const Transaction& transaction) const;
-  void lead(Batch& batch, MutexLock& lock) REQUIRES(mutex_);
+  void release_all() REQUIRES(mutex_);
 
   const Send send_;
   const Duration longest_wait_;

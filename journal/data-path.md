@@ -63,7 +63,7 @@ The same kind of machine, at c2af3d1c. The limit is the benchmark's own bare cop
 So the tmpfs saves a sixth of the destination's work, but only 4% of the time, because the source is the slower end. The lookahead alone gains nothing that shows, and neither does a longer queue.
 
 `lumenfield` at 3/4 committed, but two runs were stopped at 100 and 150 s, before they had given their figures. The benchmark chose how many twins to run while the source still held its memory,
-and by the memory and processors in use it ran one or two. It now asks at every turn. That has not been tried at 3/4.
+and by the memory and processors in use it ran one or two. It now asks at every turn, and verifies that drain in 27 s. [The table](where-the-time-goes.md#the-second-table-of-056ae013) has those runs.
 
 ## Where the time goes
 

@@ -35,3 +35,38 @@ For a fleet the same review ran 600 real agents on separate machines, once for e
 | Members computed, and synced, for | 17%, 35% | 20%, 39% | 21%, 17% |
 
 No member was short of processors. They waited, since each small question was several trips to etcd in series.
+
+## The second table, of 056ae013
+
+This is `lumenfield` at 3/4 (53.8 GiB), unshaped, with TLS, on a quiet machine of 32 AMD cores without AVX-512, whose memory had been touched. The three runs took turns with three of cc9486b8, and were verified.
+Those of cc9486b8 committed after 17.9, 18.2 and 15.8 s, and were stopped before their verification. In the second pair the machine's own host took one core away from cc9486b8, and 2.4 from this commit.
+
+| | first run | second | third |
+| --- | --- | --- | --- |
+| **Took** | **11.6** | **13.7** | **10.7** |
+| **The limit** | 5.38 | 5.15 | 5.10 |
+| Admitted; 1% of the bytes sent | 0.56; 0.83 | 0.69; 1.00 | 0.58; 0.86 |
+| Half, 90% and all of the bytes | 5.8, 10.3, 11.5 | 7.5, 12.3, 13.5 | 5.6, 9.5, 10.5 |
+| Half, 90% and all of the VMs handed over | 6.3, 10.4, 11.5 | 8.0, 12.5, 13.5 | 6.1, 9.6, 10.5 |
+| Half, 90% and all of the VMs verified | 6.6, 11.4, 11.6 | 8.3, 13.4, 13.6 | 7.7, 10.5, 10.6 |
+| Up to the 90%: cores of the two agents | 10.8 + 9.4 | 8.6 + 7.6 | 10.6 + 9.4 |
+| Their threads that waited for a core; idle cores | 5.7; 8.8 | 4.4; 12.1 | 5.7; 9.1 |
+| The link, Gbit/s. The disks moved next to nothing. | 40.4 | 34.5 | 44.3 |
+| The mean VM waited for its turn, was copied, and ran unverified | 6.4, 0.24, 1.1 | 7.9, 0.28, 1.2 | 6.1, 0.22, 1.0 |
+| Processor seconds a GiB, source + destination | 2.33 + 2.03 | 2.19 + 1.91 | 2.10 + 1.86 |
+| Replies: typical, slowest 1%, worst, ms | 0.32, 25, 76 | 0.35, 19, 55 | 0.31, 19, 88 |
+
+That is 2.1 to 2.7 times the limit, where the goal is 1.4, and **the worst stall is over its 50 ms in every run.** There is no long tail: the last VM had as much memory as any other, and only waited for its turn.
+The link now fills within a second. What is left is the steady rate, and [data-path.md](data-path.md#what-stands-in-the-way) says what holds that back.
+
+The same session ran these three times each, all verified, without cc9486b8 beside them. The last column is from the earlier review.
+
+| | took | worst stall, ms | least work kept | cc9486b8 |
+| --- | --- | --- | --- | --- |
+| `sandboxes` 1/16, `--rtt 0ms` | 1.81, 2.30, 1.76 times the floor of 1.26 s | 106, 235, 124 | 87 to 91% | 16 to 38 s |
+| `dense` 1/16, unshaped, `--rtt 0ms` | 4.44, 4.91, 4.28 s, or 2.6 to 3.1 times the limit | 198, 142, 90 | 88 to 90% | 10.6 to 17.6 s |
+| `uniform` 1/16, unshaped, no TLS | 0.93, 0.97, 1.02 s, or 2.2 to 2.3 times the limit | 17, 18, 24 | 97 to 98% | 1.35 to 1.9 s |
+| `counters` 1/32 | about 1.06 times the floor | 8, 15, 12 | 99.5% | 1.67 |
+| `lumenfield` 1/16 at 1 Gbit/s | about 1.02 times the floor, on 0.65 cores of each host | 13, 11, 18 | 100% | 1.03 |
+
+Our filter dropped the line with the last two rows' times. Those are worked out from the agents' cores and their seconds a GiB, and are good to about 0.01.

@@ -59,7 +59,7 @@ Those of cc9486b8 committed after 17.9, 18.2 and 15.8 s, and were stopped before
 That is 2.1 to 2.7 times the limit, where the goal is 1.4, and **the worst stall is over its 50 ms in every run.** There is no long tail: the last VM had as much memory as any other, and only waited for its turn.
 The link now fills within a second. What is left is the steady rate, and [data-path.md](data-path.md#what-stands-in-the-way) says what holds that back.
 
-The same session ran these three times each, all verified, without cc9486b8 beside them. The last column is from the earlier review.
+The same machine ran these three times each, all verified, without cc9486b8 beside them. The last column is from the earlier review.
 
 | | took | worst stall, ms | least work kept | cc9486b8 |
 | --- | --- | --- | --- | --- |

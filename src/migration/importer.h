@@ -117,6 +117,7 @@ class Importer {
   RateMeter receive_rate_{300ms};
 
   uint64_t admitted_frames_ = 0;
+  bool shares_placed_ = false;
   uint32_t launches_begun_ = 0;
   uint32_t launching_ = 0;        // Threads.
   size_t landed_since_work_ = 0;  // Messages.

@@ -155,8 +155,12 @@ class Reservation {
   // had if the arena is in a file, and its file system is full.
   std::optional<FrameId> allocate(Fill fill = Fill::kAnything, FreeList::Extent* extent = nullptr)
       REQUIRES(frames_lock);
+  // Fills the list with such frames, all absent. If there are too few, it takes none.
+  bool allocate_absent(std::span<FrameId> frames) REQUIRES(frames_lock);
 
  private:
+  void charge(uint32_t frames) REQUIRES(frames_lock);
+
   FrameStore& store_;
   FramesCount<uint32_t> frames_;
   FramesCount<uint64_t> allocated_;

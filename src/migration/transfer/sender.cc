@@ -15,7 +15,7 @@ Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
 
 bool Sender::may_survey() const {
   // More would only wait for frames_lock.
-  constexpr uint32_t kMostAtOnce = 4;
+  constexpr uint32_t kMostAtOnce = 12;
   return surveys_begun_ < group_.size() && surveying_ < kMostAtOnce;
 }
 

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/exporter.h"
 
 #include <algorithm>
@@ -50,6 +51,7 @@ bool Exporter::survey_some() {
 }
 
 void Exporter::send_offer() {
+  MARK(offer);
   sender_.describe(offer_);
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
@@ -84,6 +86,7 @@ wire::Growth Exporter::growth(GuestIndex guest) const {
 }
 
 Status Exporter::accept(const wire::Accept& accept) {
+  MARK(accept);
   growth_.emplace(offer_, accept.capacity());
   admitted_at_ = source_.now();
   return sender_.accept(accept);
@@ -163,6 +166,9 @@ void Exporter::harvest(policy::Staging staging) {
 void Exporter::measure(policy::Staging staging) {
   const Instant now = source_.now();
   if (!watching_since_) watching_since_ = now;
+  if (sender_.frames_left() < 1000) MARK(sent);
+  if (sender_.frames_left() < sender_.footprint() * 0.95) MARK(pc5);
+  if (sender_.frames_left() < sender_.footprint() * 0.5) MARK(pc50);
   sent_.sample(source_.bytes_sent(), now);
   received_.sample(source_.bytes_received(), now);
   dirty_rate_.sample(sender_.counts().pages_dirtied, now);

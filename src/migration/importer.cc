@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/importer.h"
 
 #include <algorithm>
@@ -52,6 +53,7 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
 }
 
 Status Importer::place_shares() {
+  MARK(place);
   audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
   if (!offer().commit_each()) audit_->put_shares_off();
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
@@ -178,7 +180,7 @@ Status Importer::install_now(std::span<const wire::Map> maps) {
     }
   });
   RETURN_IF_ERROR(explain(installed));
-  if (receiver_->mapped()) destination_.wake(Duty::kWork);
+  if (receiver_->mapped()) MARK(mapped), destination_.wake(Duty::kWork);
   announce_if_built();
   for (const wire::Map& map : maps) RETURN_IF_ERROR(note_landed(map.stamp()));
   return ok();
@@ -189,6 +191,7 @@ void Importer::announce_if_built() {
   if (building == nullptr || !building->unbooted.empty() || !receiver_->mapped() ||
       receiver_->pins_shares())
     return;
+  MARK(built);
   destination_.tell(protocol::Built{});
   *destination_.send().mutable_ready() = ready();
 }
@@ -372,6 +375,7 @@ void Importer::report_if_audited(GuestIndex guest) {
 // The end.
 
 void Importer::close() {
+  MARK(close);
   lander_.set_open(false);
   if (templates_ != Templates::kArriving) return;
   reservation_.shrink_to(0);

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "agent/daemon/native_platform.h"
 
 #include <thread>
@@ -11,6 +12,7 @@ namespace caravan {
 // The lock is held for less time than it takes to wake a thread. If waiters slept at once, each
 // would hold up the next by that long, and the lock would pass only some 20,000 times a second.
 void NativeLock::acquire(bool background) {
+  PROBE(lock);
   // With few processors, spinning would only keep the holder from running.
   static const Duration kSpin = usable_processors() >= 8 ? 300us : 5us;
   const auto try_lock = [&] {
@@ -35,12 +37,15 @@ void NativeLock::acquire(bool background) {
 }
 
 void NativeLock::lock_in_background() {
+  PROBE(line);
   const std::lock_guard first_in_line(background_line_);
   acquire(/*background=*/true);
 }
 
 void NativeLock::unlock() {
   std::vector<Wake> wakes = std::exchange(wakes_, {});
+  static thread_local auto* held = probe::slot("HELD");
+  *held += (Clock::now() - held_since_).count();
   held_ = false;
   mutex_.unlock();
   for (Wake& wake : wakes) wake();

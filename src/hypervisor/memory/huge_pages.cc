@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "hypervisor/memory/huge_pages.h"
 
 #include <fcntl.h>
@@ -61,7 +62,7 @@ void HugePages::before_filling(std::span<const FrameId> frames) {
 void HugePages::follow(uint32_t block) {
   constexpr double kLookaheadS = 0.5;
   const auto lookahead =
-      static_cast<uint32_t>(std::clamp(bytes_per_s_ * kLookaheadS / kHugePageBytes, 32.0, 2048.0));
+      static_cast<uint32_t>(std::clamp(bytes_per_s_ * kLookaheadS / kHugePageBytes, std::min(32.0, 1.0 * XS(AHEAD, 2048)), 1.0 * XS(AHEAD, 2048)));
   if (!prepared_.contains(block)) cursor_ = block;  // The filling is here now.
   for (uint32_t next = block + 1; next <= block + lookahead && next < wanted_.size(); ++next) {
     if (!prepared_.contains(next)) wanted_.insert(next);
@@ -102,6 +103,7 @@ void HugePages::prepare(uint32_t block, std::unique_lock<std::mutex>& lock) {
 }
 
 bool HugePages::make_huge(uint32_t block, bool untouched) const {
+  PROBE(huge);
   constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1.
   if (advised_ && untouched) {
     ::madvise(advised_->at(block * kHugePageBytes), kPageBytes, MADV_POPULATE_READ);

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "hypervisor/process/memory.h"
 
 #include <algorithm>
@@ -77,6 +78,7 @@ bool ArenaMemory::for_each(std::span<const PageNumber> pages, Change change) con
 }
 
 std::unique_ptr<PageReader> ArenaMemory::read(std::span<const PageNumber> pages) const {
+  PROBE(pin);
   auto reader = std::make_unique<Reader>(store_);
   reader->pins().reserve(pages.size());
   for_each(pages, [&](PageNumber page) REQUIRES(frames_lock) {
@@ -112,7 +114,7 @@ Status ArenaMemory::lay_out(PageNumber first, std::span<const FrameId> frames,
     const PageNumber page{raw(first) + done};
     const auto some =
         frames.subspan(done, std::min<size_t>(frames.size() - done, AddressSpace::kMostLaidOut));
-    if (!space_.lay_out(page, some, reservation))
+    if (!XS(LAYOUT, 1) || !space_.lay_out(page, some, reservation))
       RETURN_IF_ERROR(GuestMemory::lay_out(page, some, reservation));
   }
   return ok();

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/policy/page_order.h"
 
 #include <algorithm>
@@ -65,7 +66,7 @@ PageSources head_start(const Situation& now, size_t room) {
 
 size_t bulk_pages(double proven_pages_per_s) {
   return std::clamp(static_cast<size_t>(proven_pages_per_s * to_seconds(kBatchTime)),
-                    kLeastBatchPages, kMostBatchPages);
+                    kLeastBatchPages, size_t(XS(BATCH, 64)));
 }
 
 size_t messages_ahead(double proven_pages_per_s) {
@@ -73,7 +74,7 @@ size_t messages_ahead(double proven_pages_per_s) {
   // No fault can have a page that was chosen, so this is only for links that one stream cannot
   // fill.
   constexpr size_t kFewest = 3;
-  const size_t messages = std::min(pages / kMostBatchPages, kMostMessagesAhead);
+  const size_t messages = std::min<size_t>(XS(QUEUE, 1) * pages / XS(BATCH, 64), XS(QUEUE, 1) * kMostMessagesAhead);
   return messages < kFewest ? 0 : messages;
 }
 

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/transfer/packer.h"
 
 #include <algorithm>
@@ -42,6 +43,7 @@ void Packer::list_undone(const Selection& selection, wire::Frames& frames, Pins&
 }
 
 void Packer::pack(Selection& selection, Message& message) {
+  PROBE(pack);
   message.clear();
   wire::Frames& frames = *message.header.mutable_frames();
   frames.set_stamp(selection.stamp);

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/transfer/receiver.h"
 
 #include <algorithm>
@@ -243,6 +244,7 @@ Status Receiver::forget(const wire::Stale& stale) {
 Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                        std::vector<Landing>& landings) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
+  PROBE(claim);
   GuestMemory& memory = group_[guest]->memory();
   const std::vector<PageNumber> pages = to_pages(list.pages());
   Guest& state = state_of(guest);
@@ -351,11 +353,13 @@ Status Receiver::land(const wire::Frames& frames, const Payload& payload, HugePa
   }
 
   if (huge_pages != nullptr) {
+    PROBE(before);
     huge_pages->before_filling(shares.frames());
     for (const Landing& landing : landings)
       huge_pages->before_filling(landing.writer->arena_frames());
   }
   host_.environment().preemptible([&] {
+    PROBE(fill);
     store_.arena().copy_in(shares.frames(), payload.bytes());
     for (const Landing& landing : landings) landing.writer->fill(landing.bytes);
   });

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/transfer/sender.h"
 
 #include <algorithm>
@@ -15,12 +16,13 @@ Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
 
 bool Sender::may_survey() const {
   // More would only wait for frames_lock.
-  constexpr uint32_t kMostAtOnce = 12;
-  return surveys_begun_ < group_.size() && surveying_ < kMostAtOnce;
+  constexpr uint32_t kMostAtOnce_ = 12;
+  return surveys_begun_ < group_.size() && surveying_ < XS(SURVEY, kMostAtOnce_);
 }
 
 bool Sender::survey_some() {
   if (!may_survey()) return false;
+  MARK(survey);
   const GuestIndex guest{surveys_begun_++};
   GuestMemory& memory = group_[guest]->memory();
   // From here on, whatever changes behind the survey's back is in the dirty log.
@@ -93,7 +95,8 @@ Result<Bitmap> Sender::shares_to_send(const wire::Accept& accept) const {
 }
 
 bool Sender::pack_map(Message& message) {
-  if (maps_.empty()) return false;
+  MARK(map0);
+  if (maps_.empty()) return MARK(maps), false;
   const std::string encoded = std::move(maps_.front());
   maps_.pop_front();
   const uint32_t stamp = stamps_.stamp({.map = encoded});

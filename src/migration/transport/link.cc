@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/transport/link.h"
 
 #include <poll.h>
@@ -87,6 +88,7 @@ void Link::close() {
   for (const Pump& pump : pumps_) pump.stream->shut_down();
   for (Pump& pump : pumps_) pump.task.reset();
   pumps_.clear();
+  probe::dump();
 }
 
 void Link::note_part() {
@@ -100,7 +102,7 @@ Status Link::receive(const Pump& pump) {
     // The source dials, so what comes in on a stream that was dialled is on the way back.
     const bool yields = stream.role() == Stream::Role::kDialled;
     stream.on_progress([limiter = WindowLimiter(stream.fd(), gauge_, yields)]() mutable {
-      limiter.tend(Clock::now());
+      if (XS(LIMIT, 1)) limiter.tend(Clock::now());
     });
   }
   Instant part_at{};
@@ -120,11 +122,12 @@ Status Link::receive(const Pump& pump) {
       part_at = Clock::now();
     }
     const uint64_t before = stream.bytes_read();
-    RETURN_IF_ERROR(stream.read(message.header, &message.payload));
+    RETURN_IF_ERROR(TIMED(read, stream.read(message.header, &message.payload)));
     const uint64_t bytes = stream.bytes_read() - before;
     bytes_received_ += bytes - std::min<uint64_t>(bytes, message.client_bytes());
     if (message.header.lossy_path()) lossy_path_ = true;
     if (message.header.kind_case() != wire::Header::KIND_NOT_SET) {
+      PROBE(consume);
       ports_.consume(pump.lane, message);
     } else if (QueueGauge::Probe probe; arrived_at && message.payload.size() == probe.size()) {
       std::ranges::copy(message.payload.bytes(), probe.begin());
@@ -143,12 +146,13 @@ Status Link::send(const Pump& pump) {
   for (Instant last_sent = Clock::now(); !closing_.closed();) {
     outflow.tend(Clock::now(), lossy_path_);
     if (bulk) tend_bulk(pump, outflow);
-    const Opening opening = wait_for_opening(pump);
+    const Opening opening = TIMED(opening, wait_for_opening(pump));
     const bool produced = opening == Opening::kOnlyBrief
                               ? ports_.produce_brief(message)
-                              : opening != Opening::kNotYet && ports_.produce(pump.lane, message);
+                              : opening != Opening::kNotYet && TIMED(produce, ports_.produce(pump.lane, message));
     if (bulk && opening != Opening::kNotYet) pacer_.note_backlog(produced);
     if (!produced) {
+      PROBE(idle);
       if (opening != Opening::kNotYet)
         wanted.wait(opening == Opening::kOnlyBrief ? kRecheck
                                                    : outflow.longest_idle(kKeepAliveInterval));
@@ -193,6 +197,7 @@ void Link::tend_bulk(const Pump& pump, Outflow& outflow) {
 }
 
 Status Link::transmit(const Pump& pump, const Message& message, Compressor* compressor) {
+  PROBE(write);
   const std::span<const std::byte> plain = message.payload.bytes();
   const auto packed = compressor != nullptr ? compressor->compress(plain) : std::nullopt;
   const size_t bytes = message.own_bytes() - plain.size() + packed.value_or(plain).size();
@@ -209,6 +214,7 @@ Link::Opening Link::wait_for_opening(const Pump& pump) {
   const bool bulk = pump.lane == Lane::kBulk;
   if (bulk && pump.rank == 0) choose_width(pump);
   if (pump.rank >= width_) {
+    PROBE(benched);
     called_up_.at(pump.rank).wait(kKeepAliveInterval);
     return Opening::kNotYet;
   }
@@ -241,7 +247,7 @@ void Link::choose_width(const Pump& first) {
       to_seconds(shortest_round_trip(first.stream->fd())) * (lossy_path_ ? kRepairRoundTrips : 1);
   const double for_windows = sending_rate_.per_second() * held_s / kStreamWindowBytes;
   const size_t width = std::min(1 + static_cast<size_t>(std::max(for_processors, for_windows)),
-                                bulk_senders_.load());
+                                std::min<size_t>(XS(STREAMS, 16), bulk_senders_.load()));
   for (size_t rank = width_.exchange(width); rank < width; ++rank) called_up_.at(rank).signal();
 }
 

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/transport/outflow.h"
 
 #include <linux/inet_diag.h>
@@ -110,7 +111,7 @@ void Outflow::restart_bbr(uint64_t most_bytes_per_s, Instant now) {
 void Outflow::limit_unsent(double bytes_per_s) {
   // The socket asks for more when half of this is left.
   constexpr Duration kUnsent = 8ms;
-  const auto limit = static_cast<int>(std::clamp(bytes_per_s * to_seconds(kUnsent), 64e3, 4e6));
+  const auto limit = static_cast<int>(std::clamp(bytes_per_s * to_seconds(kUnsent), 64e3, 1e3 * XS(UNSENT, 4000)));
   if (std::abs(limit - unsent_limit_) < unsent_limit_ / 4) return;
   unsent_limit_ = limit;
   ::setsockopt(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);

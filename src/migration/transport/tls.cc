@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/transport/tls.h"
 
 #include <openssl/err.h>
@@ -58,7 +59,7 @@ Result<std::shared_ptr<SSL_CTX>> context_for(const Credentials& credentials) {
   const OpenSsl<EVP_PKEY> key = parse_key(credentials.key);
 
   const std::shared_ptr<SSL_CTX> context(
-      SSL_CTX_new_ex(data_path_ciphers(), kPreferFastCipher, TLS_method()), SSL_CTX_free);
+      SSL_CTX_new_ex(XS(CIPHER, 1) ? data_path_ciphers() : nullptr, kPreferFastCipher, TLS_method()), SSL_CTX_free);
   SSL_CTX* const raw = context.get();
   if (raw == nullptr || SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") != 1 ||

@@ -5,9 +5,9 @@ case $n in
 1) lscpu | grep "Model name"; grep -owE "avx512f|vaes" /proc/cpuinfo | sort -u; r "all||$L|t";;
 2) r "all||$L|p" | grep -v "control\|guests\|tick";;
 3) r "shelf|TMPFS=0 CIPHER=0 LAYOUT=0 SURVEY=4|$L|m" "nocipher|CIPHER=0|$L" "notmpfs|TMPFS=0|$L";;
-4) r "ahead16|AHEAD=16|$L|t";;
-5) r "b256|BATCH=256 QUEUE=2|$L|t";;
-6) r "nolimit|LIMIT=0|$L|m" "s10|STREAMS=10|$L" "unsent|UNSENT=400|$L";;
+4) r "ahead0|AHEAD=0|$L" "ahead8|AHEAD=8|$L|t";;
+5) r "b256|BATCH=256 QUEUE=2|$L|t" "q4|QUEUE=4|$L";;
+6) r "nolimit|LIMIT=0|$L|m" "nt|NT=1|$L" "unsent|UNSENT=400|$L";;
 7) r "dense||$D|t";;
 8) r "dense||$D|p" | grep -v "guests";;
 9) r "uni||uniform 1/16 |m" "sand||sandboxes 1/16|t";;

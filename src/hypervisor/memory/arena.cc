@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 
 #include <cstring>
+#include <emmintrin.h>
+#include "base/probe.h"
 
 namespace caravan {
 
@@ -25,6 +27,11 @@ void Arena::copy_in(std::span<const FrameId> frames, std::span<const std::byte> 
     const size_t size = (end - first) * kPageBytes;
     // One system call is cheaper than a page fault for each frame of a run.
     if (end - first >= kWorthOneCall) ::madvise(to, size, MADV_POPULATE_WRITE);
+    if (XS(NT, 0)) {
+      for (size_t at = 0; at < size; at += 16)
+        _mm_stream_si128(reinterpret_cast<__m128i*>(to + at), _mm_loadu_si128(reinterpret_cast<const __m128i*>(&bytes[first * kPageBytes + at])));
+      _mm_sfence();
+    } else
     std::memcpy(to, &bytes[first * kPageBytes], size);
   }
 }

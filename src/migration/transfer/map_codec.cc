@@ -1,5 +1,7 @@
 #include "migration/transfer/map_codec.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 
 #include "base/environment.h"
@@ -14,10 +16,13 @@ constexpr uint64_t kJump = 3;
 std::optional<std::vector<MapRun>> runs_of(const wire::Map& map) {
   uint32_t room = kSliceEntries;
   std::vector<MapRun> runs;
-  runs.reserve(std::min<size_t>(map.codes_size(), room));
+  runs.reserve(std::min<size_t>(map.codes().size(), room));
   uint32_t page = map.first_page();
   uint32_t offset = 0;
-  for (const uint64_t code : map.codes()) {
+  google::protobuf::io::CodedInputStream codes(reinterpret_cast<const uint8_t*>(map.codes().data()),
+                                               static_cast<int>(map.codes().size()));
+  for (uint64_t code = 0; !codes.ExpectAtEnd();) {
+    if (!codes.ReadVarint64(&code)) return std::nullopt;
     auto kind = static_cast<MapRun::Kind>(code % 4);
     uint64_t length = code / 4 + 1;
     if (code % 4 == kJump) {
@@ -40,7 +45,7 @@ void MapWriter::jump(uint32_t offset) {
   const auto distance = static_cast<int32_t>(offset - std::exchange(offset_, offset));
   const uint32_t zigzag =
       static_cast<uint32_t>(distance) << 1 ^ static_cast<uint32_t>(distance >> 31);
-  map_.add_codes(uint64_t{zigzag} << 2 | kJump);
+  put(uint64_t{zigzag} << 2 | kJump);
 }
 
 }  // namespace caravan

@@ -1,6 +1,6 @@
 #pragma once
 
-// A Map lists its pages in runs. Each run is one code, and nearly always one byte on the wire. The
+// A Map lists its pages in runs. Each run is one code, a varint that is nearly always one byte. The
 // two lowest bits of a code say what the rest of it means:
 //
 //   0   so many pages, less one, are private: their bytes will be sent as this guest's pages
@@ -12,6 +12,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -36,7 +37,7 @@ std::optional<std::vector<MapRun>> runs_of(const wire::Map& map);
 // Give it the map's pages in order, from its `first_page` on, and then call `finish`.
 class MapWriter {
  public:
-  explicit MapWriter(wire::Map& map) : map_(map) {}
+  explicit MapWriter(wire::Map& map) : codes_(*map.mutable_codes()) {}
 
   void add(MapRun::Kind kind) {
     if (kind != kind_) finish();
@@ -48,13 +49,17 @@ class MapWriter {
     offset == offset_ ? add(MapRun::Kind::kShares) : jump(offset);
   }
   void finish() {
-    if (pages_ > 0) map_.add_codes(uint64_t{std::exchange(pages_, 0) - 1} << 2 | raw(kind_));
+    if (pages_ > 0) put(uint64_t{std::exchange(pages_, 0) - 1} << 2 | raw(kind_));
   }
 
  private:
+  void put(uint64_t code) {
+    for (; code >= 0x80; code >>= 7) codes_.push_back(static_cast<char>(code | 0x80));
+    codes_.push_back(static_cast<char>(code));
+  }
   void jump(uint32_t offset);
 
-  wire::Map& map_;
+  std::string& codes_;
   MapRun::Kind kind_{};  // Of the run that is open.
   uint32_t pages_ = 0;
   uint32_t offset_ = 0;  // Share minus page. It wraps round.

@@ -25,6 +25,16 @@ wire::Map encode(const Table& table) {
   return map;
 }
 
+// How many bytes each takes.
+std::vector<size_t> codes_of(const wire::Map& map) {
+  std::vector<size_t> codes;
+  for (size_t bytes = 0; const char byte : map.codes()) {
+    ++bytes;
+    if ((byte & 0x80) == 0) codes.push_back(std::exchange(bytes, 0));
+  }
+  return codes;
+}
+
 Table round_trip(const Table& table) {
   Table decoded;
   const std::vector<MapRun> runs = runs_of(encode(table)).value();
@@ -54,7 +64,7 @@ TEST(MapCodec, AnyTableComesBackAndTakesAtMostACodeAPage) {
       table.emplace_back(kind, kind == kShares ? page + offset : 0);
     }
     EXPECT_EQ(round_trip(table), table) << seed;
-    EXPECT_LE(encode(table).codes_size(), 500);
+    EXPECT_LE(codes_of(encode(table)).size(), 500);
   }
 }
 
@@ -62,10 +72,10 @@ TEST(MapCodec, ATemplateTakesACodeForEachRunDespiteGaps) {
   Table table;
   for (uint32_t page = 0; page < 8000; ++page) table.emplace_back(kShares, 1'000'000 + page);
   table[20] = {kPrivate, 0};
-  const wire::Map map = encode(table);
-  ASSERT_EQ(map.codes_size(), 4);
-  EXPECT_LT(map.codes(1), 128U);
-  EXPECT_LT(map.codes(2), 128U);
+  const std::vector<size_t> codes = codes_of(encode(table));
+  ASSERT_EQ(codes.size(), 4);
+  EXPECT_EQ(codes[1], 1);
+  EXPECT_EQ(codes[2], 1);
 }
 
 TEST(MapCodec, AMapOfNoPagesOrTooManyIsRefused) {
@@ -73,7 +83,13 @@ TEST(MapCodec, AMapOfNoPagesOrTooManyIsRefused) {
   EXPECT_FALSE(runs_of(encode(Table(kSliceEntries + 1, {kZero, 0}))));
   wire::Map map = encode(Table(kSliceEntries, {kZero, 0}));
   EXPECT_TRUE(runs_of(map));
-  map.add_codes(uint64_t{~0U} << 2);  // Its length is 0 in 32 bits.
+  *map.mutable_codes() += "\xfc\xff\xff\xff\x3f";  // Its length is 0 in 32 bits.
+  EXPECT_FALSE(runs_of(map));
+}
+
+TEST(MapCodec, ACodeThatIsCutShortIsRefused) {
+  wire::Map map = encode(Table(1, {kZero, 0}));
+  *map.mutable_codes() += '\x80';
   EXPECT_FALSE(runs_of(map));
 }
 

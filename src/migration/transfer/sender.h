@@ -129,7 +129,7 @@ class Sender {
   uint32_t surveys_begun_ = 0;
   uint32_t surveying_ = 0;
   uint32_t surveyed_ = 0;         // Guests.
-  std::deque<std::string> maps_;  // Encoded, which takes an eighth of the room.
+  std::deque<std::string> maps_;  // Encoded.
   std::deque<size_t> maps_of_;    // How many each guest has left. Empty once a link has been lost.
   std::vector<uint32_t> mapped_at_;  // The stamp of the last, for the guests before those.
   uint64_t private_pages_ = 0;

@@ -26,14 +26,14 @@ TEST(Allowance, IsSharedAndComesBack) {
 TEST(DecodedBytes, CoverWhatTheDecoderTakes) {
   constexpr int kMany = 100'000;
   wire::Header templates;
-  wire::Header codes;
+  wire::Header numbers;
   wire::Header names;
   for (int i = 0; i < kMany; ++i) {
     templates.mutable_offer()->add_templates();
-    codes.mutable_map()->add_codes(0);
+    numbers.mutable_frames()->add_shares(0);
     names.mutable_accept()->add_linked();
   }
-  for (const wire::Header& header : {templates, codes, names})
+  for (const wire::Header& header : {templates, numbers, names})
     EXPECT_GE(estimate(header), header.SpaceUsedLong());
 }
 

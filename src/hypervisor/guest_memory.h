@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/status.h"
@@ -106,6 +107,16 @@ class GuestMemory {
   void map(PageNumber page, FrameId frame) { map(page, {&frame, 1}); }
   // Makes pages private and absent.
   virtual Status forget(std::span<const PageNumber> pages, Reservation& reservation) = 0;
+  // Both at once, for a range that has had no frames yet. It forgets those that are kPrivatePage.
+  virtual Status lay_out(PageNumber first, std::span<const FrameId> frames,
+                         Reservation& reservation) {
+    std::vector<PageNumber> private_pages;
+    for (uint32_t i = 0; i < frames.size(); ++i) {
+      if (frames[i] == kPrivatePage) private_pages.push_back(PageNumber{raw(first) + i});
+    }
+    map(first, frames);
+    return forget(private_pages, reservation);
+  }
   // Forgets pages, and returns the way to give them their bytes. They land write-protected.
   virtual Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
                                                       Reservation& reservation) = 0;

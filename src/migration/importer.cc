@@ -60,6 +60,7 @@ Status Importer::place_shares() {
     ASSIGN_OR_RETURN(more, receiver_->place_some());
   }
   if (in<Building>()) receiver_->claim_templates();
+  shares_placed_ = true;
   return ok();
 }
 
@@ -164,6 +165,7 @@ void Importer::launch_next() {
 }
 
 Status Importer::install(const wire::Map& map) {
+  if (!shares_placed_) return protocol_error("a map came before the offer was accepted");
   if (!maps_.add(map)) return install_now({&map, 1});
   if (maps_.has_work()) destination_.wake(Duty::kWork);
   return ok();

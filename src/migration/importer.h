@@ -121,6 +121,7 @@ class Importer {
 
   Status fit_;  // Whether this host could run the guests, if it had the room.
   uint64_t admitted_frames_ = 0;
+  bool shares_placed_ = false;
   uint32_t launches_begun_ = 0;
   uint32_t launching_ = 0;        // Threads.
   size_t landed_since_work_ = 0;  // Messages.

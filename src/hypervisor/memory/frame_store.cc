@@ -219,17 +219,38 @@ void Reservation::shrink_to(uint64_t frames) {
   frames_.set(static_cast<uint32_t>(frames));
 }
 
+void Reservation::charge(uint32_t frames) {
+  const uint32_t reserved = std::min<uint32_t>(frames, frames_);
+  frames_ -= reserved;
+  store_.reserved_ -= reserved;
+  store_.used_ += frames;
+  store_.note_peak();
+  allocated_ += frames;
+}
+
+bool Reservation::allocate_absent(std::span<FrameId> frames) {
+  if (frames.size() > uint64_t{frames_} + store_.available()) return false;
+  for (size_t taken = 0; taken < frames.size();) {
+    const std::optional<FreeList::Extent> run = store_.free_list_.take_run(frames.size() - taken);
+    if (!run) {
+      for (const FrameId frame : frames.first(taken)) store_.free_list_.put(frame);
+      return false;
+    }
+    for (uint32_t frame = run->next; frame < run->end; ++frame) frames[taken++] = FrameId{frame};
+  }
+  charge(frames.size());
+  for (const FrameId frame : frames) {
+    store_.records_[frame].references.set(1);
+    store_.arena_.set_absent(frame, true);
+  }
+  return true;
+}
+
 std::optional<FrameId> Reservation::allocate(Fill fill, FreeList::Extent* extent) {
   if (frames_ == 0 && store_.available() == 0) return std::nullopt;
   const std::optional<FreeList::Frame> taken = store_.free_list_.take(extent);
   if (!taken) return std::nullopt;
-  if (frames_ > 0) {
-    frames_ -= 1;
-    store_.reserved_ -= 1;
-  }
-  store_.used_ += 1;
-  store_.note_peak();
-  allocated_ += 1;
+  charge(1);
 
   const FreeList::Frame frame = *taken;
   store_.records_[frame.id].references.set(1);

@@ -158,8 +158,12 @@ class Reservation {
       REQUIRES(frames_lock);
   // A frame with only a pin. It is the one that is `wanted`, if that is free.
   std::optional<FrameId> allocate_pinned(std::optional<FrameId> wanted) REQUIRES(frames_lock);
+  // Fills the list with such frames, all absent. If there are too few, it takes none.
+  bool allocate_absent(std::span<FrameId> frames) REQUIRES(frames_lock);
 
  private:
+  void charge(uint32_t frames) REQUIRES(frames_lock);
+
   FrameStore& store_;
   FramesCount<uint32_t> frames_;
   FramesCount<uint64_t> allocated_;

@@ -43,6 +43,19 @@ std::optional<FreeList::Frame> FreeList::take(Extent* own) {
   return Frame{FrameId{*frame}, zeroed};
 }
 
+std::optional<FreeList::Extent> FreeList::take_run(uint32_t most) {
+  const std::optional<Frame> first = take();
+  if (!first) return std::nullopt;
+  Extent run{raw(first->id), raw(first->id) + 1};
+  const uint32_t block = run.next / kBlockFrames;
+  const uint32_t limit = std::min(frames_of(block).end, run.next + most);
+  Bitmap& alike = first->zeroed || unmap_before_reuse_ ? cold_ : warm_;
+  while (run.end < limit && alike.erase(run.end)) ++run.end;
+  count(block, 1 - static_cast<int>(run.end - run.next));
+  least_warm_ = std::min(least_warm_, warm_.count());
+  return run;
+}
+
 std::optional<uint32_t> FreeList::next_warm() {
   std::optional<uint32_t> frame = warm_.next(warm_cursor_);
   if (!frame) frame = warm_.next(0);

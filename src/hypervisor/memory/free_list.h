@@ -49,6 +49,8 @@ class FreeList {
 
   // It must not be empty. Fails only if that disk is full.
   std::optional<Frame> take(Extent* own = nullptr);
+  // The same for up to `most` neighbours, which is many times quicker than one by one.
+  std::optional<Extent> take_run(uint32_t most);
   void put(FrameId frame);
   void remove(FrameId frame);
   // The first frame of a block that is wholly free, from this frame on.

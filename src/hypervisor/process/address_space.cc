@@ -1,5 +1,7 @@
 #include "hypervisor/process/address_space.h"
 
+#include <array>
+
 #include "base/check.h"
 
 namespace caravan {
@@ -21,6 +23,39 @@ void AddressSpace::map(PageNumber first, std::span<const FrameId> frames) {
       table_.set(page, {frame});
     }
   }
+}
+
+// Which pages are private follows no pattern, so these loops have no branch on that.
+bool AddressSpace::lay_out(PageNumber first, std::span<const FrameId> frames,
+                           Reservation& reservation) {
+  CHECK(frames.size() <= kMostLaidOut);
+  std::array<FrameId, kMostLaidOut> shared{};
+  std::array<FrameId, kMostLaidOut> fresh{};
+  size_t shared_count = 0;
+  size_t private_count = 0;
+  uint32_t mapped = 0;
+  for (uint32_t page = raw(first); const FrameId frame : frames) {
+    shared[shared_count] = frame;
+    shared_count += raw(frame) - 1 < raw(kPrivatePage) - 1 ? 1 : 0;
+    private_count += frame == kPrivatePage ? 1 : 0;
+    mapped |= raw(at(PageNumber{page++}).frame);
+  }
+  if (mapped != 0) return false;
+  for (const FrameId frame : std::span(shared).first(shared_count)) store_.prefetch(frame);
+
+  const FramesLocked locked(store_);
+  CHECK(held_ == pages());
+  if (raw(first) < counted_ || !reservation.allocate_absent(std::span(fresh).first(private_count)))
+    return false;
+  for (const FrameId frame : std::span(shared).first(shared_count)) store_.retain(frame);
+  const PageTable table = table_;
+  for (uint32_t page = raw(first), next = 0; const FrameId frame : frames) {
+    const uint32_t is_private = frame == kPrivatePage ? ~0U : 0;
+    table.set(PageNumber{page++},
+              {FrameId{(raw(fresh[next]) & is_private) | (raw(frame) & ~is_private)}});
+    next -= is_private;
+  }
+  return true;
 }
 
 void AddressSpace::install(PageNumber page, Mapping mapping) {

@@ -28,6 +28,11 @@ class AddressSpace final : public FrameAccount {
   void map(PageNumber page, Mapping mapping) REQUIRES(frames_lock);
   // The same for a range, read-only. It passes over the frames that are kPrivatePage.
   void map(PageNumber first, std::span<const FrameId> frames) REQUIRES(frames_lock);
+  // The same for a range that maps only zeros, whose kPrivatePage get absent frames. It is quick,
+  // and does nothing if the range is not so, is being counted, or finds too few frames.
+  static constexpr uint32_t kMostLaidOut = 2048;
+  bool lay_out(PageNumber first, std::span<const FrameId> frames, Reservation& reservation)
+      EXCLUDES(frames_lock);
   // Makes a page fault on its next write, so that its frame can be shared.
   FrameId write_protect(PageNumber page) REQUIRES(frames_lock);
 

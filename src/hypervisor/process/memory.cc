@@ -92,6 +92,18 @@ Status ArenaMemory::forget(std::span<const PageNumber> pages, Reservation& reser
   return for_each(pages, forget_one) ? ok() : out_of_frames();
 }
 
+Status ArenaMemory::lay_out(PageNumber first, std::span<const FrameId> frames,
+                            Reservation& reservation) {
+  for (uint32_t done = 0; done < frames.size(); done += AddressSpace::kMostLaidOut) {
+    const PageNumber page{raw(first) + done};
+    const auto some =
+        frames.subspan(done, std::min<size_t>(frames.size() - done, AddressSpace::kMostLaidOut));
+    if (mapped_by_kernel() || !space_.lay_out(page, some, reservation))
+      RETURN_IF_ERROR(GuestMemory::lay_out(page, some, reservation));
+  }
+  return ok();
+}
+
 Result<std::unique_ptr<PageWriter>> ArenaMemory::install(std::span<const PageNumber> pages,
                                                          Reservation& reservation) {
   auto writer = std::make_unique<Writer>(store_);

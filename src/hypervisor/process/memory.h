@@ -34,6 +34,8 @@ class ArenaMemory : public GuestMemory {
   void warm_up() const override;
   void map(PageNumber first, std::span<const FrameId> frames) override;
   Status forget(std::span<const PageNumber> pages, Reservation& reservation) override;
+  Status lay_out(PageNumber first, std::span<const FrameId> frames,
+                 Reservation& reservation) override;
   Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
                                               Reservation& reservation) override;
   bool adopt(PageNumber page, FrameId frame) override REQUIRES(frames_lock) {

@@ -24,7 +24,7 @@ class MapQueue {
   }
 
   bool has_work() const {
-    constexpr int kMostAtOnce = 2;  // More would only wait for frames_lock.
+    constexpr int kMostAtOnce = 6;  // More would only wait for frames_lock.
     return !waiting_.empty() && taken_ < kMostAtOnce;
   }
   // Those of the first guest. Call `done` with them once they are installed.

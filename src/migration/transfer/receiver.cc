@@ -183,19 +183,15 @@ Status Receiver::install(const wire::Map& map) {
   };
   if (first >= memory.pages() || first % kSliceEntries != 0) return out_of_place();
   const uint32_t count = std::min(kSliceEntries, memory.pages() - first);
-  ASSIGN_OR_RETURN(const std::vector<FrameId> frames, decode(map, count));
-  std::vector<PageNumber> private_pages;
-  for (uint32_t i = 0; i < count; ++i) {
-    if (frames[i] == kPrivatePage) private_pages.push_back(PageNumber{first + i});
-  }
 
   Guest& state = state_of(guest);
   const MutexLock lock(state.mutex);
-  if (!state.mapped_slices.insert(first / kSliceEntries)) return out_of_place();
+  if (state.mapped_slices.contains(first / kSliceEntries)) return out_of_place();
+  ASSIGN_OR_RETURN(const std::vector<FrameId> frames, decode(map, count));
+  state.mapped_slices.insert(first / kSliceEntries);
   // The shares stay pinned until every slice is mapped, or every guest is finished.
   if (state.finished) return ok();
-  memory.map(PageNumber{first}, frames);
-  RETURN_IF_ERROR(memory.forget(private_pages, reservation_));
+  RETURN_IF_ERROR(memory.lay_out(PageNumber{first}, frames, reservation_));
   pages_to_map_ -= count;
   return ok();
 }
@@ -205,14 +201,13 @@ Result<std::vector<FrameId>> Receiver::decode(const wire::Map& map, uint32_t pag
   if (!runs || runs->back().end_page() != map.first_page() + pages)
     return protocol_error("a map does not have {} pages", pages);
   std::vector<FrameId> frames(pages, kPrivatePage);
-  const FramesLocked locked(store_);
   for (const MapRun& run : *runs) {
     const std::span part = std::span(frames).subspan(run.first_page - map.first_page(), run.pages);
     if (run.kind == MapRun::Kind::kZero) std::ranges::fill(part, kZeroFrame);
     if (run.kind != MapRun::Kind::kShares) continue;
     for (uint32_t share = run.first_share; FrameId & frame : part) {
-      frame = share < shares_.size() ? shares_.slots()[share].frame : kZeroFrame;
-      if (frame == kZeroFrame) return check(ShareId{share});
+      frame = share < placed_.size() ? placed_[share].frame : kZeroFrame;
+      if (frame == kZeroFrame) return protocol_error("there is no share {}", share);
       ++share;
     }
   }

@@ -141,6 +141,8 @@ class Receiver {
   const wire::Offer offer_;
 
   SparseArray<ShareId, FrameIdentity> shares_ GUARDED_BY(frames_lock);
+  // The same, for the Maps. None changes from when all are placed until every table is whole.
+  const std::span<const FrameIdentity> placed_ = shares_.slots();
   Bitmap arrived_shares_ GUARDED_BY(frames_lock);
   Bitmap to_place_;
   std::optional<ShareLayout> layout_;  // If the order of the frames matters.

@@ -109,7 +109,8 @@ bool Sender::pack_map(Message& message) {
     maps_of_.pop_front();
     mapped_at_.push_back(stamp);
   }
-  CHECK(message.header.mutable_map()->ParseFromString(encoded));
+  host_.environment().unlocked(
+      [&] { CHECK(message.header.mutable_map()->ParseFromString(encoded)); });
   message.header.mutable_map()->set_stamp(stamp);
   return true;
 }

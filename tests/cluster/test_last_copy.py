@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from harness import FAILED, MIB, PAGE, wait_until, write_scenario
+from harness import DONE, FAILED, MIB, PAGE, wait_until, write_scenario
 from harness.daemon import PATIENCE_S
 from harness.gate import Gate
 from harness.intruder import etcdctl
@@ -223,3 +223,32 @@ def test_a_template_in_memory_is_untagged_once_its_name_means_other_bytes(cluste
     assert len(dumps) == 1
     assert any("other bytes" in each["problem"] for each in host.show()["templates"])
     assert file.with_name(file.name + "~untagged").exists()
+
+
+def bytes_read(host):
+    return int(Path(f"/proc/{host.pid}/io").read_text().split()[1])
+
+
+@pytest.mark.parametrize("spoilt", [False, True])
+def test_a_drain_reads_the_files_beside_its_copy_and_again_if_they_change(
+    cluster, tmp_path, spoilt
+):
+    size = 32 * MIB
+    a, _ = cluster.add_hosts("a", "b", memory="256MiB")
+    (image := tmp_path / "large").write_bytes(os.urandom(size))
+    cluster.cli("template", "create", "web", "--host", "a", "--from", image)
+    generate(cluster, "small", "a")
+    cluster.cli("vm", "create", "vm", "--host", "a", "--template", "small", "--paused")
+    before = bytes_read(a)
+    with ThreadPoolExecutor() as pool:
+        words = ("drain", "a", "--to", "b", "--bandwidth", "1mbit")
+        report = pool.submit(cluster.cli, *words, expect=FAILED if spoilt else DONE)
+        wait_until(lambda: bytes_read(a) >= before + size, "the file to be read")
+        (drain,) = cluster.cli("migration", "list")
+        cluster.cli("migration", "pause", drain["id"])
+        if spoilt:
+            spoil_file(a)
+        cluster.cli("migration", "set", drain["id"], "--bandwidth", "unlimited")
+        cluster.cli("migration", "resume", drain["id"])
+    assert report.result()["source_empty"] != spoilt
+    assert (bytes_read(a) >= before + 2 * size) == spoilt

@@ -1,6 +1,7 @@
 #include "agent/daemon/native_folder.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -178,6 +179,14 @@ Status NativeFolder::uncache(const std::string& file) {
     return os_error("cannot sync {}", path.string());
   errno = ::posix_fadvise(cached.get(), 0, 0, POSIX_FADV_DONTNEED);
   return errno == 0 ? ok() : os_error("cannot read {} from its disk", path.string());
+}
+
+std::string NativeFolder::version(const std::string& file) {
+  const Call call(*this, file);
+  struct stat status {};
+  if (::stat((path_ / file).c_str(), &status) != 0) return "";
+  return fmt::format("{} {} {} {}.{}", status.st_dev, status.st_ino, status.st_size,
+                     status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
 Status NativeFolder::write(const std::string& file, uint64_t size,

@@ -28,6 +28,7 @@ class NativeFolder final : public Folder {
   Result<std::vector<std::string>> behind(const std::string& file) override;
   Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) override;
   Status uncache(const std::string& file) override;
+  std::string version(const std::string& file) override;
   Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& file) override;

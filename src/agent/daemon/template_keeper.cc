@@ -73,8 +73,16 @@ void TemplateKeeper::wind_up() {
   }
 }
 
+void TemplateKeeper::expect_emptying() {
+  if (reading_ahead_.exchange(true)) return;
+  host_.platform.spawn("templates", [this] {
+    templates_.read_ahead();
+    reading_ahead_ = false;
+  });
+}
+
 void TemplateKeeper::add_kept(api::Emptiness& kept) {
-  const api::TemplateList copies = templates_.confirm({});
+  const api::TemplateList copies = templates_.confirm_saved();
   for (const api::Template& copy : copies.templates()) {
     if (is_at_risk(host_, exchange_, copy)) kept.add_unsaved_templates(copy.name());
   }

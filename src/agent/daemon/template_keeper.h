@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "agent/daemon/template_exchange.h"
 #include "agent/host/part.h"
 #include "agent/templates/template_reports.h"
@@ -19,6 +21,7 @@ class TemplateKeeper final : public Part {
   // files, and says in the log what it waits for.
   void wind_up() override;
   std::vector<std::string> scrub() override { return templates_.scrub(); }
+  void expect_emptying() override;
   void add_kept(api::Emptiness& kept) override;
 
  private:
@@ -26,6 +29,7 @@ class TemplateKeeper final : public Part {
   Templates& templates_;
   TemplateReports& reports_;
   TemplateExchange& exchange_;
+  std::atomic<bool> reading_ahead_ = false;
 };
 
 }  // namespace caravan

@@ -33,6 +33,8 @@ class Folder {
   virtual Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) = 0;
   // Has the next reads of the file come from the device, and not from the page cache.
   virtual Status uncache(const std::string& /*file*/) { return ok(); }
+  // It is another once the file has been written or replaced. Empty if there is no telling.
+  virtual std::string version(const std::string& /*file*/) { return ""; }
   // Makes or replaces a file. What no extent covers reads as zeros, and takes no space.
   virtual Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) = 0;
   virtual Status rename(const std::string& from, const std::string& to) = 0;

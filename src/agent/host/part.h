@@ -22,6 +22,9 @@ class Part {
   // found.
   virtual std::vector<std::string> scrub() { return {}; }
 
+  // A drain has begun, so `add_kept` will soon be asked. It must not block.
+  virtual void expect_emptying() {}
+
   // These two may be asked at any time, also before `recover`, and must not block.
   virtual void describe(api::Host& /*host*/) const {}
   // No names means all.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/host/fault_points.h"
+#include "agent/host/part.h"
 #include "agent/vms/quarantine.h"
 #include "migration/custody.h"
 
@@ -66,6 +67,9 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool 
   const Status opened = open(destination, provisos);
   on_record_ = opened.ok();
   forbidden_ = !opened.ok() && destination.alive;
+  if (opened.ok() && drain_) {
+    for (Part* const part : host_.all_parts()) part->expect_emptying();
+  }
   const Result<std::shared_ptr<Carrier>> link = opened.ok() ? dial(destination) : opened;
   if (!opened.ok() || options_.dry_run()) {
     const Locked locked(host_.lock);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <cstring>
 
 namespace caravan {
 namespace {
@@ -215,6 +217,32 @@ Status check_template_file(Folder& folder, const TemplateFile& file,
     RETURN_IF_ERROR(progress());
   }
   return check_digest(image, file.label.digest());
+}
+
+bool file_matches_frames(Host& host, Folder& folder, const TemplateFile& file,
+                         std::span<const FrameId> frames) {
+  constexpr size_t kOtherReaders = 3;
+  constexpr size_t kPagesAtOnce = 1024;
+  if (!folder.uncache(file.name).ok() || !glance_at_template_file(folder, file).ok()) return false;
+  std::atomic<size_t> next_page = 0;
+  std::atomic<bool> matches = true;
+  const auto compare = [&] {
+    std::vector<std::byte> bytes;
+    for (size_t page = 0; matches && (page = next_page.fetch_add(kPagesAtOnce)) < frames.size();) {
+      const auto some = frames.subspan(page, std::min(kPagesAtOnce, frames.size() - page));
+      bytes.resize(some.size() * kPageBytes);
+      if (!folder.read(file.name, offset_of(page), bytes).ok()) matches = false;
+      host.store().arena().visit(some, [&](size_t i, PageView held) {
+        if (std::memcmp(held.data(), &bytes[i * kPageBytes], kPageBytes) != 0) matches = false;
+      });
+    }
+  };
+  std::vector<Thread> others;
+  while (others.size() < std::min(kOtherReaders, frames.size() / kPagesAtOnce))
+    others.emplace_back(host.platform, "templates", compare);
+  compare();
+  others.clear();
+  return matches;
 }
 
 }  // namespace caravan

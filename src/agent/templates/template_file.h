@@ -61,5 +61,9 @@ Status glance_at_template_file(Folder& folder, const TemplateFile& file);
 // it.
 Status check_template_file(Folder& folder, const TemplateFile& file,
                            const std::function<Status()>& progress);
+// Whether the disk has its label and the bytes of these frames, which is many times quicker to
+// learn. False says nothing of which is wrong.
+bool file_matches_frames(Host& host, Folder& folder, const TemplateFile& file,
+                         std::span<const FrameId> frames);
 
 }  // namespace caravan

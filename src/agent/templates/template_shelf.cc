@@ -321,6 +321,43 @@ std::string TemplateShelf::scrub() {
   return found;
 }
 
+std::optional<TemplateFile> TemplateShelf::file_of_held() const {
+  if (files_.size() != 1) return std::nullopt;
+  const auto& [digest, file] = *files_.begin();
+  if (!holds(digest) || file.state != State::kSound || file.label.header().has_generated())
+    return std::nullopt;
+  return file;
+}
+
+// Nobody else changes the shelf, so the template stays held, and its frames as they are.
+void TemplateShelf::read_ahead() {
+  read_ahead_.reset();
+  const std::optional<TemplateFile> file = file_of_held();
+  if (!file) return;
+  const std::span<const FrameId> frames = entry()->frames.slots();
+  Reading reading{.at = host_.lock.now()};
+  const bool matches = without_lock(host_, [&] {
+    reading.version = folder_.version(file->name);
+    return file_matches_frames(host_, folder_, *file, frames);
+  });
+  if (matches) read_ahead_ = std::move(reading);
+}
+
+bool TemplateShelf::is_saved() {
+  // The drain that it was read for may have been given up.
+  constexpr Duration kLongestDrain = 1h;
+  const std::optional<TemplateFile> file = file_of_held();
+  const std::optional<Reading> earlier = std::exchange(read_ahead_, std::nullopt);
+  if (file && earlier && !earlier->version.empty() &&
+      host_.lock.now() - earlier->at < kLongestDrain && without_lock(host_, [&] {
+        return folder_.uncache(file->name).ok() && glance_at_template_file(folder_, *file).ok() &&
+               folder_.version(file->name) == earlier->version;
+      }))
+    return true;
+  read_ahead();
+  return std::exchange(read_ahead_, std::nullopt).has_value();
+}
+
 // For the held copy. It has no recipe, since that may be what is wrong with the file.
 api::TemplateFile TemplateShelf::plain_label(const TemplateIdentity& identity) const {
   const auto file = files_.find(identity.digest);

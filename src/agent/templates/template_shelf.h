@@ -69,6 +69,10 @@ class TemplateShelf {
   Status repair() REQUIRES(host_lock);
   // The other way round: see `scrub_template`.
   std::string scrub() REQUIRES(host_lock);
+  // Whether it has one file, and the disk has all of the held copy's bytes in that. If not, only
+  // `repair` can say more. After `read_ahead`, the next call only sees that the file is unchanged.
+  bool is_saved() REQUIRES(host_lock);
+  void read_ahead() REQUIRES(host_lock);
 
   // These may run beside a change.
 
@@ -87,6 +91,13 @@ class TemplateShelf {
   std::string arriving GUARDED_BY(host_lock);
 
  private:
+  struct Reading {
+    std::string version;  // Of the file, from before it was read.
+    Instant at;
+  };
+
+  // The only one, if it is sound and has the held copy's pages.
+  std::optional<TemplateFile> file_of_held() const REQUIRES(host_lock);
   const TemplateIndex::Entry* entry() const REQUIRES(host_lock);
   bool holds(const std::string& digest) const REQUIRES(host_lock);
   void release() REQUIRES(host_lock);
@@ -100,6 +111,7 @@ class TemplateShelf {
   std::map<std::string, TemplateFile> files_ GUARDED_BY(host_lock);  // By digest.
   std::vector<std::string> taken_up_ GUARDED_BY(host_lock);
   std::string damage_ GUARDED_BY(host_lock);
+  std::optional<Reading> read_ahead_ GUARDED_BY(host_lock);
   uint64_t repairs_ GUARDED_BY(host_lock) = 0;
 };
 

@@ -256,7 +256,28 @@ api::TemplateList Templates::check(const std::set<std::string>& names) {
 }
 
 api::TemplateList Templates::confirm(const std::set<std::string>& names) {
-  const api::TemplateList checked = check(names);
+  return make_final(check(names));
+}
+
+api::TemplateList Templates::confirm_saved() {
+  {
+    const Locked locked(host_.lock);
+    Result<TemplateListing> listing = list_files();
+    for (const std::string& name : names()) {
+      const Exclusive state(*this, name);
+      if (!listing.ok() || state->shelf.lacks_any((*listing)[name]) || !state->shelf.is_saved())
+        state->record.repair().IgnoreError();
+    }
+  }
+  return make_final(list());
+}
+
+void Templates::read_ahead() {
+  const Locked locked(host_.lock);
+  for (const std::string& name : names()) Exclusive(*this, name)->shelf.read_ahead();
+}
+
+api::TemplateList Templates::make_final(const api::TemplateList& checked) {
   api::TemplateList confirmed;
   const Locked locked(host_.lock);
   for (const api::Template& each : checked.templates()) {

@@ -65,6 +65,10 @@ class Templates {
   // damaged.
   std::vector<std::string> scrub();
   std::vector<std::string> damage() const;  // The same, of every scrub so far.
+  // The same for all, for a caller who only asks whether the disk has what is in memory. That is
+  // quick, and after `read_ahead` it reads again only the files that have changed.
+  api::TemplateList confirm_saved();
+  void read_ahead();
   // How often each one's file has been written again.
   std::map<std::string, uint64_t> repairs() const;
   std::set<std::string> hung() const;  // The names that wait for a disk which hangs.
@@ -114,6 +118,7 @@ class Templates {
   // It is forgotten only while nobody has the pointer.
   std::shared_ptr<State> state_of(const std::string& name) REQUIRES(host_lock);
   std::vector<std::string> names() const REQUIRES(host_lock);
+  api::TemplateList make_final(const api::TemplateList& checked);
   Result<api::Template> keep(const api::TemplateFile& label, const Pins& frames,
                              TemplateRecord::Origin origin) REQUIRES(host_lock);
   Status remove_in_turn(State& state, bool force, const std::string& digest = "")

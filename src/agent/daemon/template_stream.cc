@@ -37,8 +37,8 @@ class PageSender {
   Status send_all(TemplateImage& image, uint32_t pages) {
     if (!fits_bits(present_, pages))
       return protocol_error("a request for a template of other size");
-    while (next_page_ < pages) {
-      ASSIGN_OR_RETURN(const std::span<const std::byte> slice, image.next());
+    for (std::string buffer; next_page_ < pages;) {
+      ASSIGN_OR_RETURN(const std::span<const std::byte> slice, image.next_unhashed(buffer));
       for (size_t at = 0; at < slice.size(); at += kMessageBytes)
         RETURN_IF_ERROR(send(slice.subspan(at, std::min(kMessageBytes, slice.size() - at))));
     }

@@ -1,6 +1,7 @@
 #include "agent/templates/template_image.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/random.h"
 #include "migration/transfer/message.h"
@@ -47,6 +48,60 @@ void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::
   }
 }
 
+// A few slices, whose frames are filled and whose digest is taken while the next few are read.
+class Batch {
+ public:
+  // It releases the lock for each slice.
+  Status read(Host& host, TemplateImage& image, const TemplateIdentity& known, Pins& frames)
+      REQUIRES(host_lock) {
+    Reservation unreserved(host.store());
+    for (size_ = 0; size_ < slices_.size() && frames.size() < known.pages; ++size_) {
+      Slice& slice = slices_[size_];
+      ASSIGN_OR_RETURN(slice.bytes,
+                       without_lock(host, [&] { return image.next_unhashed(slice.buffer); }));
+      slice.to_fill.clear();
+      for (size_t at = 0; at < slice.bytes.size(); at += kPageBytes) {
+        const std::optional<FrameId> fresh =
+            pin_page(host, known, slice.bytes.subspan(at, kPageBytes), frames, unreserved);
+        if (!fresh) return out_of_frames();
+        slice.to_fill.push_back(*fresh);
+      }
+    }
+    return ok();
+  }
+
+  // Two threads fill as fast as one hashes. The batch must stay as it is until they have ended.
+  std::vector<Thread> start(Host& host, TemplateImage& image) const {
+    std::vector<Thread> threads;
+    threads.emplace_back(host.platform, "templates", [this, &image] { hash(image); });
+    for (const size_t half : {0, 1})
+      threads.emplace_back(host.platform, "templates", [this, &host, half] { fill(host, half); });
+    return threads;
+  }
+  void finish_here(const Host& host, TemplateImage& image) const {
+    hash(image);
+    for (const size_t half : {0, 1}) fill(host, half);
+  }
+
+ private:
+  struct Slice {
+    std::string buffer;
+    std::span<const std::byte> bytes;
+    std::vector<FrameId> to_fill;
+  };
+
+  void hash(TemplateImage& image) const {
+    for (size_t i = 0; i < size_; ++i) image.hash(slices_[i].bytes);
+  }
+  void fill(const Host& host, size_t half) const {
+    for (size_t i = half * size_ / 2; i < (half + 1) * size_ / 2; ++i)
+      host.store().arena().copy_in(slices_[i].to_fill, slices_[i].bytes);
+  }
+
+  std::array<Slice, 8> slices_;
+  size_t size_ = 0;
+};
+
 }  // namespace
 
 Status check_header(const TemplateHeader& header) {
@@ -64,18 +119,23 @@ TemplateImage::TemplateImage(TemplateHeader header, Reader read)
     : header_(std::move(header)), read_(std::move(read)) {}
 
 Result<std::span<const std::byte>> TemplateImage::next() {
-  slice_.resize(std::min<uint64_t>(kSlicePages, header_.pages() - page_) * kPageBytes);
+  ASSIGN_OR_RETURN(const std::span<const std::byte> bytes, next_unhashed(slice_));
+  hash(bytes);
+  return bytes;
+}
+
+Result<std::span<const std::byte>> TemplateImage::next_unhashed(std::string& buffer) {
+  buffer.resize(std::min<uint64_t>(kSlicePages, header_.pages() - page_) * kPageBytes);
   if (header_.has_generated()) {
-    generate(header_.generated(), page_, slice_);
+    generate(header_.generated(), page_, buffer);
   } else {
-    RETURN_IF_ERROR(read_(page_, slice_));
+    RETURN_IF_ERROR(read_(page_, buffer));
   }
-  const std::span<const std::byte> bytes = std::as_bytes(std::span(slice_));
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(buffer));
   if (bytes.empty() || bytes.size() % kPageBytes != 0 ||
       page_ + bytes.size() / kPageBytes > header_.pages()) {
     return invalid("a template's bytes must come in whole pages, {} in all", header_.pages());
   }
-  digest_.add(bytes);
   page_ += bytes.size() / kPageBytes;
   return bytes;
 }
@@ -112,23 +172,22 @@ void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) {
 
 Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
                        Pins& frames) {
-  Reservation unreserved(host.store());
-  while (frames.size() < known.pages) {
-    Result<std::span<const std::byte>> bytes;
-    host.lock.unlocked([&] { bytes = image.next(); });
-    RETURN_IF_ERROR(bytes.status());
-
-    std::vector<FrameId> to_fill(bytes->size() / kPageBytes);
-    for (size_t i = 0; i < to_fill.size(); ++i) {
-      const std::optional<FrameId> fresh =
-          pin_page(host, known, bytes->subspan(i * kPageBytes, kPageBytes), frames, unreserved);
-      if (!fresh) {
-        frames.drop(frames.size());
-        return host.out_of_memory(fmt::format("template {}", known.name), known.pages);
-      }
-      to_fill[i] = *fresh;
+  std::array<Batch, 2> batches;
+  std::vector<Thread> threads;  // At the batch before.
+  for (size_t turn = 0; frames.size() < known.pages; ++turn) {
+    Batch& batch = batches[turn % batches.size()];
+    const Status read = batch.read(host, image, known, frames);
+    host.lock.unlocked([&] {
+      threads.clear();
+      if (!read.ok()) return;
+      if (frames.size() == known.pages) return batch.finish_here(host, image);
+      threads = batch.start(host, image);
+    });
+    if (read == out_of_frames()) {
+      frames.drop(frames.size());
+      return host.out_of_memory(fmt::format("template {}", known.name), known.pages);
     }
-    host.lock.unlocked([&] { host.store().arena().copy_in(to_fill, *bytes); });
+    RETURN_IF_ERROR(read);
   }
   return ok();
 }

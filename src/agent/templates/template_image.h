@@ -27,6 +27,10 @@ class TemplateImage {
   TemplateImage(TemplateHeader header, Reader read);
 
   Result<std::span<const std::byte>> next();
+  // The same in two steps, which two threads may take side by side. One who wants no digest leaves
+  // the second out.
+  Result<std::span<const std::byte>> next_unhashed(std::string& buffer);
+  void hash(std::span<const std::byte> slice) { digest_.add(slice); }
   // Reads whatever is left first. Call it once.
   Result<std::string> digest();
 

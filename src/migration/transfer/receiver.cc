@@ -289,7 +289,8 @@ Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const 
     while (end < pages.size() && state.supersedes(pages[end], stamp)) ++end;
     const std::span run = std::span(pages).subspan(first, end - first);
     if (run.empty()) continue;
-    const MutexLock presence(presence_);
+    std::optional<MutexLock> presence;
+    if (state.sealed) presence.emplace(presence_);
     if (state.sealed &&
         std::ranges::any_of(run, [&](PageNumber page) { return memory.present(page); }))
       return protocol_error("a page was sent again after its handover");

@@ -328,4 +328,4 @@ class Cluster:
 
 def is_arena(path):
     with contextlib.suppress(OSError):
-        return "memfd:" in os.readlink(path) and path.stat().st_size >= CAP_FRAMES * 4096
+        return "caravan-frames" in os.readlink(path) and path.stat().st_size >= CAP_FRAMES * 4096

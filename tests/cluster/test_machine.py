@@ -17,7 +17,7 @@ def test_no_core_dump_would_hold_the_hosts_frames(cluster):
     apply_herd(cluster, count=1)
     for pid in (a.pid, cluster.vms()["web-0"]["pid"]):
         mappings = Path(f"/proc/{pid}/smaps").read_text()
-        flags = re.findall(r"/memfd:caravan-frames.*?^VmFlags:(.*?)$", mappings, re.M | re.S)
+        flags = re.findall(r"caravan-frames.*?^VmFlags:(.*?)$", mappings, re.M | re.S)
         assert flags and all("dd" in each.split() for each in flags)
 
 

@@ -5,15 +5,13 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
-#include <filesystem>
+
+#include "hypervisor/memory/frames_memory.h"
 
 namespace caravan {
 
-// The arena may be an earlier agent's, so this agent's flags do not tell.
 bool DiskSpace::needed_by(const Arena& arena) {
-  std::error_code ignored;
-  const std::string link = fmt::format("/proc/self/fd/{}", arena.frames_file().fd());
-  return !std::filesystem::read_symlink(link, ignored).string().starts_with("/memfd:");
+  return kind_of_frames_file(arena.frames_file().fd()) == FramesFile::kStoreFile;
 }
 
 bool DiskSpace::allocate(uint32_t block) {

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/prefault.h"
 #include "base/units.h"
+#include "hypervisor/memory/frames_memory.h"
 
 namespace caravan {
 namespace {
@@ -72,7 +73,7 @@ Status check_is_store(const Fd& file, size_t bytes, const std::filesystem::path&
 }
 
 Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem::path>& path) {
-  if (!path) return create_memory_file("caravan-frames", bytes);
+  if (!path) return create_frames_memory(bytes);
   ASSIGN_OR_RETURN(Fd file, open_file(*path, O_RDWR | O_CREAT));
   // A file that any agent or guest still uses is never wiped.
   if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0)

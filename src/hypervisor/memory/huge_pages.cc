@@ -10,20 +10,13 @@ namespace {
 
 constexpr uint32_t kBlockFrames = FreeList::kBlockFrames;
 
-// Returns false if the kernel, or the file that the arena is in, has no huge pages.
-bool collapse(std::byte* start) {
-  constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1.
-  // It passes over a block that has no page at all.
-  ::madvise(start, kPageBytes, MADV_POPULATE_READ);
-  return ::madvise(start, kHugePageBytes, kCollapse) == 0 || errno != EINVAL;
-}
-
 }  // namespace
 
 // The last block is left out if it is not whole.
 HugePages::HugePages(FrameStore& store, Environment& environment)
     : store_(store),
       environment_(environment),
+      faults_(store.arena().frames_file()),
       followed_((store.capacity() + 1) / kBlockFrames),
       wanted_(followed_),
       prepared_(followed_) {}
@@ -36,6 +29,9 @@ void HugePages::set_rate(double bytes_per_s) {
 void HugePages::before_filling(std::span<const FrameId> frames) {
   // Only a fast link has so many in a message. A slow one's single stream had better not wait.
   constexpr ptrdiff_t kMuch = 40;
+  // A message that runs on into the next block is followed by others that fill it.
+  const bool dense =
+      std::ssize(frames) >= kMuch && raw(frames.back()) - raw(frames.front()) < 2 * frames.size();
   MutexLock lock(mutex_);
   for (auto next = frames.begin(); supported_ && next != frames.end();) {
     const auto first = next;
@@ -44,7 +40,7 @@ void HugePages::before_filling(std::span<const FrameId> frames) {
                         [&](FrameId frame) { return raw(frame) / kBlockFrames != block; });
     if (*first == kZeroFrame || block >= followed_.size()) continue;
     if (followed_.insert(block)) follow(block);
-    if (next - first >= kMuch) prepare(block, lock);
+    if (dense || next - first >= kMuch) prepare(block, lock);
     lock.unlock();
     { const MutexLock wait(turn_at(block)); }
     lock.lock();
@@ -78,12 +74,12 @@ void HugePages::prepare(uint32_t block, std::unique_lock<std::mutex>& lock) {
   wanted_.erase(block);
   lock.unlock();
   const uint32_t first = block * kBlockFrames;
-  const bool worth_it = is_worth_it(block);
+  const std::optional<uint32_t> present = frames_present(block);
   bool supported = true;
-  if (worth_it) {
+  if (present) {
     environment_.preemptible([&] {
-      const MutexLock collapsing(turn_at(block));
-      supported = collapse(store_.arena().write(FrameId{first}).data());
+      const MutexLock turn(turn_at(block));
+      supported = make_huge(block, /*untouched=*/*present == 0);
     });
     // Any that were freed meanwhile may have been given back, and now have memory again.
     const FramesLocked locked(store_);
@@ -91,19 +87,31 @@ void HugePages::prepare(uint32_t block, std::unique_lock<std::mutex>& lock) {
   }
   lock.lock();
   supported_ &= supported;
-  if (!worth_it) prepared_.erase(block);  // Its frames may have yet to be taken.
+  if (!present) prepared_.erase(block);  // Its frames may have yet to be taken.
+}
+
+bool HugePages::make_huge(uint32_t block, bool untouched) const {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1.
+  if (faults_.work() && untouched) {
+    faults_.touch(block);
+    return true;
+  }
+  std::byte* const start = store_.arena().write(FrameId{block * kBlockFrames}).data();
+  // It passes over a block that has no page at all.
+  ::madvise(start, kPageBytes, MADV_POPULATE_READ);
+  return ::madvise(start, kHugePageBytes, kCollapse) == 0 || errno != EINVAL || faults_.work();
 }
 
 // A few of its frames may have been fetched early. Those are copied, and their users wait for that.
-bool HugePages::is_worth_it(uint32_t block) const {
+std::optional<uint32_t> HugePages::frames_present(uint32_t block) const {
   uint32_t present = 0;
   const FramesLocked locked(store_);
   for (uint32_t number = block * kBlockFrames; number < (block + 1) * kBlockFrames; ++number) {
     const FrameId frame{number};
-    if (!store_.in_use(frame)) return false;
-    if (!store_.arena().absent(frame) && ++present > kBlockFrames / 2) return false;
+    if (!store_.in_use(frame)) return std::nullopt;
+    if (!store_.arena().absent(frame) && ++present > kBlockFrames / 2) return std::nullopt;
   }
-  return true;
+  return present;
 }
 
 }  // namespace caravan

@@ -2,12 +2,14 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/bitmap.h"
 #include "base/environment.h"
 #include "base/mutex.h"
 #include "hypervisor/memory/frame_store.h"
+#include "hypervisor/memory/frames_memory.h"
 
 namespace caravan {
 
@@ -35,12 +37,16 @@ class HugePages {
   void follow(uint32_t block) REQUIRES(mutex_);
   // It releases the lock.
   void prepare(uint32_t block, std::unique_lock<std::mutex>& lock) REQUIRES(mutex_);
-  bool is_worth_it(uint32_t block) const;
-  // Held while a block is collapsed, which would fail if one of its frames were touched meanwhile.
+  // How many of its frames are present. Empty if it is not worth a huge page.
+  std::optional<uint32_t> frames_present(uint32_t block) const;
+  // False if the kernel, or the file that the arena is in, has no huge pages.
+  bool make_huge(uint32_t block, bool untouched) const;
+  // Held while a block gets its huge page, which would fail if a frame were touched meanwhile.
   Mutex& turn_at(uint32_t block) { return turns_[block % turns_.size()]; }
 
   FrameStore& store_;
   Environment& environment_;
+  const HugeFaults faults_;
   std::array<Mutex, 1024> turns_;
   mutable Mutex mutex_;  // No other lock is taken while it is held.
   // By block, which is the frames of one huge page.

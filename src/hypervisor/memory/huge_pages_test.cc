@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <fstream>
 #include <functional>
 
 namespace caravan {
@@ -64,6 +65,21 @@ TEST_F(HugePagesTest, OnlyFramesInUseGetMemoryAndTheirBytesStay) {
   EXPECT_EQ(store_->arena().read(half_filled)[0], std::byte{42});
   EXPECT_GT(real_frames(), 1U);
   EXPECT_LE(real_frames(), store_->used());
+}
+
+// The kernel would fill the holes of such a range in its own time.
+TEST_F(HugePagesTest, NoPartOfTheArenaStaysAdvised) {
+  follow_and_prepare();
+  std::ifstream mappings("/proc/self/smaps");
+  int seen = 0;
+  bool of_frames = false;
+  for (std::string line; std::getline(mappings, line);) {
+    of_frames |= line.find("caravan-frames") != std::string::npos;
+    if (!line.starts_with("VmFlags:") || !std::exchange(of_frames, false)) continue;
+    EXPECT_EQ(line.find(" hg"), std::string::npos) << line;
+    ++seen;
+  }
+  EXPECT_GT(seen, 0);
 }
 
 TEST_F(HugePagesTest, FramesThatAreFreedMeanwhileAreStillGivenBack) {

@@ -47,10 +47,12 @@ void HugePages::before_filling(std::span<const FrameId> frames) {
   }
 }
 
+// A page that was cleared only just before is still in the cache when it is filled. But one takes
+// from 0.1 to 5 ms, so the slower they come, the more are under way.
 void HugePages::follow(uint32_t block) {
-  constexpr double kLookaheadS = 0.5;
-  const auto lookahead =
-      static_cast<uint32_t>(std::clamp(bytes_per_s_ * kLookaheadS / kHugePageBytes, 32.0, 2048.0));
+  constexpr double kMargin = 8;
+  const auto lookahead = static_cast<uint32_t>(
+      std::clamp(bytes_per_s_ * kMargin * to_seconds(page_time_) / kHugePageBytes, 8.0, 2048.0));
   if (!prepared_.contains(block)) cursor_ = block;  // The filling is here now.
   for (uint32_t next = block + 1; next <= block + lookahead && next < wanted_.size(); ++next) {
     if (!prepared_.contains(next)) wanted_.insert(next);
@@ -76,6 +78,7 @@ void HugePages::prepare(uint32_t block, std::unique_lock<std::mutex>& lock) {
   const uint32_t first = block * kBlockFrames;
   const std::optional<uint32_t> present = frames_present(block);
   bool supported = true;
+  const Instant began = environment_.now();
   if (present) {
     environment_.preemptible([&] {
       const MutexLock turn(turn_at(block));
@@ -87,6 +90,7 @@ void HugePages::prepare(uint32_t block, std::unique_lock<std::mutex>& lock) {
   }
   lock.lock();
   supported_ &= supported;
+  if (present) page_time_ += (environment_.now() - began - page_time_) / 16;
   if (!present) prepared_.erase(block);  // Its frames may have yet to be taken.
 }
 

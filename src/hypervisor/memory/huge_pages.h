@@ -55,6 +55,7 @@ class HugePages {
   Bitmap prepared_ GUARDED_BY(mutex_);
   uint32_t cursor_ GUARDED_BY(mutex_) = 0;
   double bytes_per_s_ GUARDED_BY(mutex_) = 0;
+  Duration page_time_ GUARDED_BY(mutex_){};  // How long a huge page has lately taken.
   bool supported_ GUARDED_BY(mutex_) = true;
 };
 

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "hypervisor/memory/frames_memory.h"
 
 #include <fcntl.h>
@@ -47,7 +48,7 @@ Result<Fd> create_frames_memory(size_t bytes) {
     return invalid("CARAVAN_FRAMES_DIR is {}, which is not a tmpfs with size=0", path);
   }
   const Fd own = mount_tmpfs();
-  return own ? create_in(own, bytes) : create_memory_file(kName, bytes);
+  return own && XS(TMPFS, 1) ? create_in(own, bytes) : create_memory_file(kName, bytes);
 }
 
 FramesFile kind_of_frames_file(int file) {

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "hypervisor/memory/huge_pages.h"
 
 #include <sys/mman.h>
@@ -52,7 +53,7 @@ void HugePages::before_filling(std::span<const FrameId> frames) {
 void HugePages::follow(uint32_t block) {
   constexpr double kMargin = 8;
   const auto lookahead = static_cast<uint32_t>(
-      std::clamp(bytes_per_s_ * kMargin * to_seconds(page_time_) / kHugePageBytes, 8.0, 2048.0));
+      std::clamp(bytes_per_s_ * (XS(FAR, 0) ? 0.5 : kMargin * to_seconds(page_time_)) / kHugePageBytes, 8.0, 2048.0));
   if (!prepared_.contains(block)) cursor_ = block;  // The filling is here now.
   for (uint32_t next = block + 1; next <= block + lookahead && next < wanted_.size(); ++next) {
     if (!prepared_.contains(next)) wanted_.insert(next);

@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "migration/policy/page_order.h"
 
 #include <algorithm>
@@ -73,7 +74,7 @@ size_t messages_ahead(double proven_pages_per_s) {
   // No fault can have a page that was chosen, so this is only for links that one stream cannot
   // fill.
   constexpr size_t kFewest = 3;
-  const size_t messages = std::min(pages / kMostBatchPages, kMostMessagesAhead);
+  const size_t messages = std::min<size_t>(XS(QUEUE, 1) * pages / kMostBatchPages, XS(QUEUE, 1) * kMostMessagesAhead);
   return messages < kFewest ? 0 : messages;
 }
 

@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/flags.h"
-#include "cli/vocabulary.h"
+#include "cli/views/vocabulary.h"
 
 namespace caravan {
 namespace {

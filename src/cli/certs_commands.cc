@@ -8,7 +8,7 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 #include "control/client/certificates.h"
 
 namespace caravan {

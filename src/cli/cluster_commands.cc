@@ -5,8 +5,8 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "cli/table.h"
-#include "cli/views.h"
+#include "cli/views/table.h"
+#include "cli/views/views.h"
 #include "control/client/hosts.h"
 #include "lab/cluster/cluster.h"
 

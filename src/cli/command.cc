@@ -19,7 +19,7 @@
 #include "base/list.h"
 #include "base/socket.h"
 #include "cli/command_line.h"
-#include "cli/vocabulary.h"
+#include "cli/views/vocabulary.h"
 #include "control/client/unsettled.h"
 #include "registry/store/doubt.h"
 

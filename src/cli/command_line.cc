@@ -8,7 +8,7 @@
 
 #include "base/list.h"
 #include "base/meant_path.h"
-#include "cli/vocabulary.h"
+#include "cli/views/vocabulary.h"
 #include "registry/records/validation.h"
 
 namespace caravan {

@@ -5,7 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "cli/vocabulary.h"
+#include "cli/views/vocabulary.h"
 #include "control/client/labels.h"
 
 namespace caravan {

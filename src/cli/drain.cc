@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/release.h"
-#include "cli/drain_report.h"
 #include "cli/follow.h"
+#include "cli/views/drain_report.h"
 #include "control/client/parallel.h"
 #include "control/client/unsettled.h"
 #include "control/placement/site.h"

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "base/units.h"
-#include "cli/migration_views.h"
-#include "cli/progress.h"
+#include "cli/views/migration_views.h"
+#include "cli/views/progress.h"
 
 namespace caravan {
 namespace {

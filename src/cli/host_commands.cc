@@ -5,7 +5,7 @@
 #include "base/release.h"
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "cli/views.h"
+#include "cli/views/views.h"
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
 #include "control/client/retirement.h"

@@ -6,13 +6,13 @@
 
 #include <thread>
 
-#include "agent/daemon/log.h"
+#include "agent/daemon/reports/log.h"
 #include "base/meant_path.h"
 #include "base/signals.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 #include "cli/flags.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 #include "member/client.h"
 #include "member/health.h"
 #include "member/member.h"

@@ -5,8 +5,8 @@
 #include "cli/flags.h"
 #include "cli/follow.h"
 #include "cli/migration_flags.h"
-#include "cli/migration_views.h"
 #include "cli/move.h"
+#include "cli/views/migration_views.h"
 #include "control/client/migrations.h"
 #include "registry/records/validation.h"
 

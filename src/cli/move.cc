@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "cli/follow.h"
 #include "cli/migration_fit.h"
-#include "cli/migration_views.h"
+#include "cli/views/migration_views.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
 #include "control/placement/drain.h"

@@ -12,7 +12,7 @@
 #include "cli/follow.h"
 #include "cli/migration_flags.h"
 #include "cli/move.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 #include "control/client/parallel.h"
 #include "control/placement/drain.h"
 #include "control/placement/site.h"

@@ -5,7 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 #include "control/placement/rule_store.h"
 
 namespace caravan {

@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/scenario_flags.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 #include "control/client/apply.h"
 
 namespace caravan {

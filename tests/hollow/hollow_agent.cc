@@ -3,8 +3,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/daemon/describe.h"
 #include "agent/daemon/drain_service.h"
+#include "agent/daemon/reports/describe.h"
 #include "agent/vms/census.h"
 #include "agent/vms/vm_factory.h"
 #include "boundary/heap_guest.h"

@@ -5,7 +5,7 @@
 
 #include "agent/daemon/data_port.h"
 #include "agent/daemon/housekeeping.h"
-#include "agent/daemon/native_save_folder.h"
+#include "agent/daemon/native/native_save_folder.h"
 #include "agent/daemon/parts.h"
 #include "agent/daemon/service.h"
 #include "agent/templates/template_reports.h"

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <deque>
 
-#include "agent/daemon/native_platform.h"
+#include "agent/daemon/native/native_platform.h"
 #include "boundary/heap_guest.h"
 #include "hollow/hollow_agent.h"
 #include "sim/memory_folder.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "agent/daemon/describe.h"
+#include "agent/daemon/reports/describe.h"
 #include "registry/calls/sync.h"
 
 namespace caravan {

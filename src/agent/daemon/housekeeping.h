@@ -2,7 +2,7 @@
 
 // What an agent tells the registry, and clears out of it, without being asked.
 
-#include "agent/daemon/event_log.h"
+#include "agent/daemon/reports/event_log.h"
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/migrations.h"
 #include "agent/templates/templates.h"

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "agent/daemon/agent.h"
-#include "agent/daemon/event_log.h"
+#include "agent/daemon/reports/event_log.h"
 #include "base/notifier.h"
 #include "proto/calls.pb.h"
 

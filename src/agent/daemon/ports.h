@@ -5,7 +5,7 @@
 #include "agent/daemon/agent.h"
 #include "agent/daemon/data_port.h"
 #include "agent/daemon/drain_service.h"
-#include "agent/daemon/monitor.h"
+#include "agent/daemon/reports/monitor.h"
 #include "agent/daemon/service.h"
 #include "migration/transport/tls.h"
 #include "security/api_server.h"

@@ -3,8 +3,8 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/daemon/describe.h"
 #include "agent/daemon/emptiness.h"
+#include "agent/daemon/reports/describe.h"
 #include "agent/vms/census.h"
 #include "agent/vms/console.h"
 #include "agent/vms/dump.h"

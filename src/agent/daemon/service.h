@@ -4,12 +4,12 @@
 #include <functional>
 #include <set>
 
-#include "agent/daemon/event_log.h"
-#include "agent/daemon/memo_file.h"
+#include "agent/daemon/native/memo_file.h"
 #include "agent/daemon/notice_reader.h"
 #include "agent/daemon/open_calls.h"
 #include "agent/daemon/own_state.h"
 #include "agent/daemon/parts.h"
+#include "agent/daemon/reports/event_log.h"
 #include "agent/daemon/uptime.h"
 #include "agent/migrations/migrations.h"
 #include "agent/templates/templates.h"

@@ -6,7 +6,7 @@
 #include <set>
 #include <thread>
 
-#include "agent/daemon/native_platform.h"
+#include "agent/daemon/native/native_platform.h"
 #include "base/notifier.h"
 
 namespace caravan {

@@ -1,10 +1,10 @@
-#include "cli/progress.h"
+#include "cli/views/progress.h"
 
 #include <gmock/gmock.h>
 
 #include "base/units.h"
 
-#include "cli/migration_views.h"
+#include "cli/views/migration_views.h"
 
 namespace caravan {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/daemon/agent.h"
-#include "agent/daemon/path_lock.h"
+#include "agent/daemon/native/path_lock.h"
 #include "hypervisor/process/search.h"
 
 namespace caravan {

@@ -1,4 +1,4 @@
-#include "agent/daemon/native_save_folder.h"
+#include "agent/daemon/native/native_save_folder.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <array>
 
-#include "agent/daemon/native_folder.h"
+#include "agent/daemon/native/native_folder.h"
 #include "base/file.h"
 #include "base/ids.h"
 #include "base/random.h"

@@ -1,4 +1,4 @@
-#include "agent/daemon/log.h"
+#include "agent/daemon/reports/log.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cli/fleet_views.h"
+#include "cli/views/fleet_views.h"
 
 #include <absl/strings/str_join.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/json/json.h"
 #include "base/units.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 #include "control/roll/forecast.h"
 #include "control/roll/roll.h"
 #include "control/roll/roll_log.h"

@@ -1,4 +1,4 @@
-#include "cli/table.h"
+#include "cli/views/table.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>

@@ -1,10 +1,10 @@
-#include "cli/bench_report.h"
+#include "cli/views/bench_report.h"
 
 #include <cmath>
 
 #include "base/units.h"
-#include "cli/bench_time.h"
-#include "cli/table.h"
+#include "cli/views/bench_time.h"
+#include "cli/views/table.h"
 
 namespace caravan {
 namespace {

@@ -1,11 +1,11 @@
-#include "agent/daemon/log.h"
+#include "agent/daemon/reports/log.h"
 
 #include <absl/strings/ascii.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "agent/daemon/log_queue.h"
+#include "agent/daemon/reports/log_queue.h"
 #include "base/ids.h"
 #include "base/json/json.h"
 

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include <map>
-#include "agent/daemon/path_lock.h"
+#include "agent/daemon/native/path_lock.h"
 #include "agent/host/folder.h"
 #include "base/clock.h"
 #include "base/mutex.h"

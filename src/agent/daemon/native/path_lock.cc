@@ -1,4 +1,4 @@
-#include "agent/daemon/path_lock.h"
+#include "agent/daemon/native/path_lock.h"
 
 #include <fcntl.h>
 #include <sys/file.h>

@@ -1,4 +1,4 @@
-#include "cli/progress.h"
+#include "cli/views/progress.h"
 
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/json/json.h"
-#include "cli/migration_views.h"
+#include "cli/views/migration_views.h"
 #include "control/client/migrations.h"
 
 namespace caravan {

@@ -1,4 +1,4 @@
-#include "agent/daemon/metrics.h"
+#include "agent/daemon/reports/metrics.h"
 
 #include <algorithm>
 #include <limits>

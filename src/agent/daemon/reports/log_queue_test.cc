@@ -1,4 +1,4 @@
-#include "agent/daemon/log_queue.h"
+#include "agent/daemon/reports/log_queue.h"
 
 #include <gtest/gtest.h>
 #include <spdlog/logger.h>

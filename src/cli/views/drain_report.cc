@@ -1,15 +1,15 @@
-#include "cli/drain_report.h"
+#include "cli/views/drain_report.h"
 
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
 
 #include "base/units.h"
-#include "cli/fleet_views.h"
 #include "cli/follow.h"
 #include "cli/migration_fit.h"
-#include "cli/migration_views.h"
-#include "cli/table.h"
+#include "cli/views/fleet_views.h"
+#include "cli/views/migration_views.h"
+#include "cli/views/table.h"
 #include "control/placement/remains.h"
 #include "plan/drain_plan.h"
 #include "plan/fate.h"

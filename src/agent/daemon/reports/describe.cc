@@ -1,4 +1,4 @@
-#include "agent/daemon/describe.h"
+#include "agent/daemon/reports/describe.h"
 
 #include <unistd.h>
 

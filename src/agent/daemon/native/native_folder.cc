@@ -1,4 +1,4 @@
-#include "agent/daemon/native_folder.h"
+#include "agent/daemon/native/native_folder.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "agent/daemon/native_platform.h"
+#include "agent/daemon/native/native_platform.h"
 
 #include <thread>
 

@@ -1,4 +1,4 @@
-#include "agent/daemon/memo_file.h"
+#include "agent/daemon/native/memo_file.h"
 
 #include <fcntl.h>
 #include <google/protobuf/util/delimited_message_util.h>

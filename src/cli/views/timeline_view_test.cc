@@ -1,4 +1,4 @@
-#include "cli/timeline_view.h"
+#include "cli/views/timeline_view.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

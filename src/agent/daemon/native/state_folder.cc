@@ -1,4 +1,4 @@
-#include "agent/daemon/state_folder.h"
+#include "agent/daemon/native/state_folder.h"
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>

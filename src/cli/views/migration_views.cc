@@ -1,4 +1,4 @@
-#include "cli/migration_views.h"
+#include "cli/views/migration_views.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
@@ -8,8 +8,8 @@
 
 #include "base/json/json.h"
 #include "base/units.h"
-#include "cli/table.h"
-#include "cli/timeline_view.h"
+#include "cli/views/table.h"
+#include "cli/views/timeline_view.h"
 #include "control/client/unsettled.h"
 #include "registry/registry.h"
 

@@ -1,7 +1,7 @@
-#include "cli/bench_time.h"
+#include "cli/views/bench_time.h"
 
 #include "base/units.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 
 namespace caravan {
 namespace {

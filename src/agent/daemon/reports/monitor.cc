@@ -1,9 +1,9 @@
-#include "agent/daemon/monitor.h"
+#include "agent/daemon/reports/monitor.h"
 
 #include <set>
 
-#include "agent/daemon/describe.h"
-#include "agent/daemon/metrics.h"
+#include "agent/daemon/reports/describe.h"
+#include "agent/daemon/reports/metrics.h"
 #include "agent/migrations/settlement.h"
 #include "agent/vms/quarantine.h"
 #include "agent/web/scrape.h"

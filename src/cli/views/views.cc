@@ -1,11 +1,11 @@
-#include "cli/views.h"
+#include "cli/views/views.h"
 
 #include <absl/strings/str_join.h>
 
 #include "base/json/json.h"
 #include "base/socket.h"
 #include "base/units.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 #include "control/client/hosts.h"
 #include "plan/growth.h"
 

@@ -1,4 +1,4 @@
-#include "cli/vocabulary.h"
+#include "cli/views/vocabulary.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>

@@ -3,8 +3,8 @@
 #include <atomic>
 
 #include "agent/daemon/agent.h"
-#include "agent/daemon/event_log.h"
 #include "agent/daemon/own_state.h"
+#include "agent/daemon/reports/event_log.h"
 #include "agent/migrations/migrations.h"
 #include "agent/web/page.h"
 #include "base/cached.h"

@@ -1,4 +1,4 @@
-#include "agent/daemon/event_log.h"
+#include "agent/daemon/reports/event_log.h"
 
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>

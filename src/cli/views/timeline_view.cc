@@ -1,4 +1,4 @@
-#include "cli/timeline_view.h"
+#include "cli/views/timeline_view.h"
 
 #include <absl/strings/str_join.h>
 
@@ -8,7 +8,7 @@
 #include "base/ids.h"
 #include "base/json/json.h"
 #include "base/units.h"
-#include "cli/table.h"
+#include "cli/views/table.h"
 
 namespace caravan {
 namespace {

@@ -87,6 +87,14 @@ bool only_saves(const api::DrainOrder& order) {
          order.deadline_ms() == 0;
 }
 
+bool goes_by_priority(const api::DrainOrder& order) {
+  return order.deadline_ms() > 0 || order.to_disk();
+}
+
+bool may_be_called_off(const api::DrainOrder& order) {
+  return order.deadline_ms() == 0 && !order.to_disk() && !order.options().dry_run();
+}
+
 DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const SiteView& site) {
   VmNames movable = names_in(all);
   for (const std::string& vm : order.held()) movable.erase(vm);
@@ -96,10 +104,10 @@ DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const
   const bool dry_run = order.options().dry_run();
   const bool may_split = order.split() || hurried;
   // Dry runs that share the link would each measure a part of it.
-  DrainPlan plan{.one_by_one = hurried || dry_run};
+  DrainPlan plan{.one_by_one = hurried || dry_run || order.sparing()};
   const std::vector<api::Host> fitting = find_fitting(rest, site, plan.placement);
   Split proposal;
-  const double enough = may_split || dry_run ? 1 : kExpectedGrowth;
+  const double enough = order.sparing() ? 0 : may_split || dry_run ? 1 : kExpectedGrowth;
   if (fitting.empty() || headroom_with(rest, fitting.front()).cover() < enough)
     proposal = divide(rest, site, /*last_resort=*/fitting.empty());
   plan.placement.mutable_split()->Add(proposal.begin(), proposal.end());
@@ -108,9 +116,9 @@ DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const
     plan.legs = legs_of(proposal);
   } else if (!fitting.empty()) {
     plan.legs = {leg_for_all(rest, fitting)};
-    plan.legs[0].only_choice = !order.split() && fitting.size() == 1 && !site.has(Refusal::kSilent);
+    plan.legs[0].only_choice = (!order.split() || order.sparing()) && fitting.size() == 1 && !site.has(Refusal::kSilent);
   } else if (hurried || order.to_disk()) {
-    plan.legs = place_what_fits(rest, order.priorities(), site);
+    plan.legs = place_what_fits(rest, order.priorities(), site, /*rest_is_safe=*/order.to_disk());
   }
   const bool has_choice = std::ranges::count_if(site.open_to(rest), takes_vms) > 1;
   if (hurried && !dry_run) plan.legs = cut_into_waves(plan.legs, rest, order.priorities());

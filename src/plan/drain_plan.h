@@ -35,6 +35,10 @@ struct DrainPlan {
 bool is_one_migration(const api::DrainOrder& order);
 // Whether the disk is the only target.
 bool only_saves(const api::DrainOrder& order);
+// Whether it matters which VMs are the most important.
+bool goes_by_priority(const api::DrainOrder& order);
+// Whether the registry can stop it, and the VMs are then safe where they are.
+bool may_be_called_off(const api::DrainOrder& order);
 
 // `rest` is the survey of the VMs that have no leg yet.
 DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& rest, const SiteView& site);

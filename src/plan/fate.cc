@@ -1,5 +1,7 @@
 #include "plan/fate.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -17,9 +19,10 @@ Drain::Fate fate_of_uncommitted(Migration::State state) {
   return unheard ? Drain::UNKNOWN : Drain::MOVING;
 }
 
-// An abort is made good if later legs have all the VMs that it left behind.
+// An abort or a refusal is made good if later legs have all the VMs that it left behind.
 bool is_made_good(const Migration& leg, std::span<const Migration> later) {
-  if (leg.state() != Migration::ABORTED) return false;
+  const bool refused = leg.state() == Migration::REFUSED && !leg.vms().empty();
+  if (leg.state() != Migration::ABORTED && !refused) return false;
   const Fates afterwards = fates_of(later);
   return std::ranges::all_of(fates_of({&leg, 1}), [&](const auto& vm) {
     return vm.second == Drain::MOVED || afterwards.contains(vm.first);
@@ -77,6 +80,16 @@ Fates fates_of(std::span<const Migration> legs) {
   return fates;
 }
 
+Fates fates_of(const Drain& drain) {
+  Fates fates = fates_of(std::vector(drain.legs().begin(), drain.legs().end()));
+  for (const Migration& save : drain.saves()) {
+    for (const std::string& vm : save.vms())
+      fates[vm] = save.state() == Migration::COMMITTED ? Drain::SAVED : Drain::AT_HOME;
+  }
+  for (const std::string& vm : drain.waiting_vms()) fates[vm] = Drain::AT_HOME;
+  return fates;
+}
+
 Resolution verdict_on(const Migration& status) {
   if (status.state() == Migration::REFUSED) return Resolution::kRefused;
   if (status.state() == Migration::ABORTED) return Resolution::kAborted;
@@ -117,6 +130,20 @@ Migration sum_up(std::span<const Migration> legs) {
   if (destinations.size() == 1) sum.set_destination(*destinations.begin());
   for (const auto& [vm, fate] : fates_of(legs)) sum.add_vms(vm);
   return sum;
+}
+
+Migration sum_up(const Drain& drain, const std::string& source, Migration::State rest) {
+  std::vector<Migration> legs(drain.legs().begin(), drain.legs().end());
+  legs.insert(legs.end(), drain.saves().begin(), drain.saves().end());
+  if (drain.waiting_vms().empty() && !legs.empty()) return sum_up(legs);
+  Migration& last = legs.emplace_back();
+  last.set_id(drain.id());
+  last.set_source(source);
+  last.set_state(rest);
+  *last.mutable_vms() = drain.waiting_vms();
+  if (rest == Migration::UNKNOWN)
+    last.set_reason(fmt::format("these VMs had yet to leave when {} was last heard from", source));
+  return sum_up(legs);
 }
 
 }  // namespace caravan

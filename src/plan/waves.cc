@@ -14,6 +14,9 @@ namespace {
 // part of the drain's bytes.
 constexpr uint64_t kMostWavesOfAPriority = 16;
 
+// Guests seldom grow by much while a neighbour is serviced, so this part of a host's cap will do.
+constexpr uint64_t kMargin = 10;
+
 // A VM that is called in time must be so.
 constexpr double kUsefulShareOfLink = 0.85;
 constexpr Duration kWaveOverhead = 400ms;
@@ -56,43 +59,109 @@ void append(Leg& leg, api::Census set) {
   for (const auto& guest : guests) leg.vms.push_back(guest.name());
 }
 
+// Each VM counts for as much as the most important of its family.
+Priorities by_family(const api::Census& group, const Priorities& priorities) {
+  Priorities raised;
+  for (const GuestNumbers& family : kin_of(group, Kinship::kFamily)) {
+    int64_t highest = INT64_MIN;
+    for (const int guest : family)
+      highest = std::max(highest, priority_of(group.guests(guest).name(), priorities));
+    for (const int guest : family) raised[group.guests(guest).name()] = highest;
+  }
+  return raised;
+}
+
+// VMs that go to one host or not at all.
+using Lots = std::vector<VmNames>;
+
+// The smallest first.
+Lots families_of(const api::Census& group) {
+  std::multimap<uint64_t, VmNames> by_size;
+  for (const GuestNumbers& family : kin_of(group, Kinship::kFamily)) {
+    VmNames vms;
+    uint64_t pages = 0;
+    for (const int guest : family) {
+      vms.insert(group.guests(guest).name());
+      pages += group.guests(guest).private_pages();
+    }
+    by_size.emplace(pages, std::move(vms));
+  }
+  const auto lots = by_size | std::views::values;
+  return {lots.begin(), lots.end()};
+}
+
+Lots singly(const api::Census& group, const Lots& families) {
+  Leg line;
+  for (const VmNames& family : families) append(line, part_of(group, family));
+  Lots lots;
+  for (const std::string& vm : line.vms) lots.push_back({vm});
+  return lots;
+}
+
+// Hands the VMs of a group out to the hosts that have room, the best host first.
+class Handout {
+ public:
+  Handout(const api::Census& group, const SiteView& site, bool leaves_room)
+      : group_(group), site_(site), leaves_room_(leaves_room) {}
+
+  // Each host takes as many from the front as it can. Returns those that are left.
+  Lots give(Lots lots) {
+    for (size_t host = 0; host < hosts_.size() && !lots.empty(); ++host) {
+      const auto with = [&](size_t count) {
+        VmNames all = taken_[host];
+        for (const VmNames& lot : lots | std::views::take(count))
+          all.insert(lot.begin(), lot.end());
+        return all;
+      };
+      const auto counts = std::views::iota(size_t{1}, lots.size() + 1);
+      const auto count = std::ranges::partition_point(
+                             counts, [&](size_t each) { return fits(with(each), hosts_[host]); }) -
+                         counts.begin();
+      taken_[host] = with(static_cast<size_t>(count));
+      lots.erase(lots.begin(), lots.begin() + static_cast<ptrdiff_t>(count));
+    }
+    return lots;
+  }
+
+  std::vector<Leg> legs() const {
+    std::vector<Leg> legs;
+    for (size_t host = 0; host < hosts_.size(); ++host) {
+      const VmNames& vms = taken_[host];
+      if (!vms.empty()) legs.push_back({hosts_[host].name(), {vms.begin(), vms.end()}});
+    }
+    return legs;
+  }
+
+ private:
+  bool fits(const VmNames& vms, const api::Host& host) const {
+    const api::Census part = part_of(group_, vms);
+    const Headroom left = headroom_with(part, host);
+    const bool cramped = left.is_tight() && left.spare_bytes < host.memory_cap_bytes() / kMargin;
+    return assess(part, host).fits() && !(leaves_room_ && cramped) &&
+           site_.rules().why_barred(site_.bindings_of(part), host.name()).empty();
+  }
+
+  const api::Census& group_;
+  const SiteView& site_;
+  const bool leaves_room_;
+  const std::vector<api::Host> hosts_ = site_.open_to(group_, SiteView::Refusal::kOfTheWhole);
+  std::vector<VmNames> taken_{hosts_.size()};
+};
+
 }  // namespace
 
 std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& priorities,
-                                 const SiteView& site) {
-  const std::vector<api::Host> hosts = site.open_to(group, SiteView::Refusal::kOfTheWhole);
-  std::vector<VmNames> taken(hosts.size());
-  // Gives the first host that has room as many of `vms` as it can take, if that is at least
-  // `least`.
-  const auto put = [&](std::vector<std::string>& vms, size_t least) {
-    for (size_t i = 0; i < hosts.size() && !vms.empty(); ++i) {
-      const auto fits = [&](size_t count) {
-        VmNames all = taken[i];
-        all.insert(vms.begin(), vms.begin() + count);
-        const api::Census part = part_of(group, all);
-        return assess(part, hosts[i]).fits() &&
-               site.rules().why_barred(site.bindings_of(part), hosts[i].name()).empty();
-      };
-      if (least > vms.size() || !fits(least)) continue;
-      const auto counts = std::views::iota(least, vms.size() + 1);
-      const size_t count = *std::ranges::prev(std::ranges::partition_point(counts, fits));
-      taken[i].insert(vms.begin(), vms.begin() + count);
-      vms.erase(vms.begin(), vms.begin() + count);
-    }
-  };
-  for (const VmNames& level : by_priority(group, priorities) | std::views::values) {
-    for (api::Census& set : cheapest_first(part_of(group, level), Kinship::kTemplate)) {
-      Leg kin;
-      append(kin, std::move(set));
-      put(kin.vms, kin.vms.size());
-      put(kin.vms, 1);
+                                 const SiteView& site, bool rest_is_safe) {
+  Handout handout(group, site, rest_is_safe);
+  const auto levels = by_priority(group, rest_is_safe ? by_family(group, priorities) : priorities);
+  for (const VmNames& level : levels | std::views::values) {
+    for (const api::Census& set : cheapest_first(part_of(group, level), Kinship::kTemplate)) {
+      if (handout.give({names_in(set)}).empty()) continue;
+      const Lots left = handout.give(families_of(set));
+      if (!rest_is_safe) handout.give(singly(set, left));
     }
   }
-  std::vector<Leg> legs;
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    if (!taken[i].empty()) legs.push_back({hosts[i].name(), {taken[i].begin(), taken[i].end()}});
-  }
-  return legs;
+  return handout.legs();
 }
 
 std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,

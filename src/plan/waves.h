@@ -15,9 +15,10 @@ namespace caravan {
 using Priorities = google::protobuf::Map<std::string, int64_t>;
 
 // For a group that does not fit as a whole: a leg for each host that can take some of it, with the
-// higher priorities served first.
+// higher priorities served first. If the `rest_is_safe` anyway, it parts no family, and leaves each
+// host room to grow.
 std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& priorities,
-                                 const SiteView& site);
+                                 const SiteView& site, bool rest_is_safe);
 
 // The same VMs to the same hosts. A wave has VMs of one priority, and the highest go first.
 std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,

@@ -6,6 +6,7 @@
 #include "agent/vms/census.h"
 #include "agent/vms/quarantine.h"
 #include "plan/fate.h"
+#include "plan/leg_ids.h"
 #include "plan/placement.h"
 
 namespace caravan {
@@ -23,8 +24,6 @@ bool is_unanswered(const Migration& leg) {
   return leg.state() == Migration::ADMITTING ||
          (!is_final(leg) && leg.waits_for() == Migration::LINK && leg.guests().empty());
 }
-
-VmNames vms_of(const Migration& leg) { return {leg.vms().begin(), leg.vms().end()}; }
 
 void show_as_split(const std::vector<Leg>& legs, api::Placement& placement) {
   placement.clear_split();
@@ -68,8 +67,7 @@ Drain::Drain(Host& host, Migrations& migrations, Saves& saves, api::DrainOrder o
       saves_(saves),
       order_(std::move(order)),
       operator_name_(std::move(operator_name)),
-      on_leg_(std::move(on_leg)),
-      ordered_at_(host.lock.now()) {}
+      legs_(host, migrations, order_, operator_name_, std::move(on_leg)) {}
 
 Status Drain::begin() {
   const auto start_first = [&]() -> Status {
@@ -79,14 +77,14 @@ Status Drain::begin() {
       RETURN_IF_ERROR(look_around());
       plan();
       if (due_.size() > 1 || disk_) RETURN_IF_ERROR(check_none_moves());
-      while (started_.empty() && !due_.empty()) RETURN_IF_ERROR(start_due());
-      if (!started_.empty() || !waiting_.empty() || disk_) return ok();
+      while (legs_.empty() && !due_.empty()) RETURN_IF_ERROR(start_due());
+      if (!legs_.empty() || !waiting_.empty() || disk_) return ok();
     }
     return start({.host = order_.destination(), .only_choice = true, .options = order_.options()});
   };
   Status status = start_first();
   if (!status.ok()) open_host();
-  if (status.ok() && started_.empty())
+  if (status.ok() && legs_.empty())
     disk_ ? void(use_disk(/*moves_over=*/true)) : refuse_the_rest();
   publish(/*last_leg_started=*/is_one_migration(order_));
   return status;
@@ -96,36 +94,11 @@ void Drain::run() {
   if (is_one_migration(order_)) return;
   for (;; host_.platform.sleep(kPollInterval)) {
     if (punctuality_) punctuality_->observe(host_);
-    for (Started& started : started_) follow(started);
-    // A refused leg is kept only for those of its VMs that are offered nowhere else.
-    for (Started& each : started_) {
-      if (!each.over || each.last.state() != Migration::REFUSED || why_stopped() ||
-          std::exchange(each.leg.host, "").empty())
-        continue;
-      VmNames left = disk_ ? VmNames() : vms_of(each.last);
-      std::erase_if(left, [&](const std::string& vm) { return waiting_.contains(vm); });
-      each.last.mutable_vms()->Assign(left.begin(), left.end());
-      each.outbound.reset();
-    }
-    std::erase_if(started_, [](const Started& each) {
-      return !each.leg.vms.empty() && each.last.vms().empty() &&
-             each.last.state() == Migration::REFUSED;
-    });
-    while (may_start()) {
-      if (must_plan_) plan();
-      if (due_.empty()) break;
-      const Status status = start_due();
-      if (status.ok()) continue;
-      if (disk_) {
-        due_.clear();
-      } else if (absl::IsUnavailable(status) &&
-                 await_registry(host_, order_, [this] { return why_stopped().has_value(); })) {
-        must_plan_ = true;
-      } else {
-        stop(message_of(status));
-      }
-    }
-    const bool moves_over = std::ranges::all_of(started_, &Started::over);
+    for (Started& started : legs_) follow(started);
+    if (!why_stopped())
+      legs_.trim_refused([&](const std::string& vm) { return disk_ || waiting_.contains(vm); });
+    start_what_may();
+    const bool moves_over = std::ranges::all_of(legs_, &Started::over);
     if (!use_disk(moves_over) && moves_over) break;
     publish(/*last_leg_started=*/false);
   }
@@ -144,7 +117,7 @@ Status Drain::look_around() {
     return host_.owned(vm.name()).ok() && !staying.contains(vm.name()) && !(disk_ && unsavable);
   }));
   waiting_ = names_in(group_);
-  if (order_.deadline_ms() > 0) punctuality_.emplace(order_, group_, *site_, ordered_at_);
+  if (order_.deadline_ms() > 0) punctuality_.emplace(order_, group_, *site_, legs_.ordered_at());
   return ok();
 }
 
@@ -258,7 +231,7 @@ void Drain::note_abort(const Started& started) {
   if (order_.options().dry_run() || !leg.mismatches().empty() ||
       !std::ranges::all_of(fates_of({&leg, 1}), is_sound))
     return stop(fmt::format("migration {} has aborted: {}", leg.id(), leg.reason()));
-  if (leg.destination_free_bytes() > 0) {
+  if (leg.destination_free_bytes() > 0 && !order_.no_cordon()) {
     const Result<HostEntry> self = host_.registry.host(host_.name());
     if (self.ok() && !self->cordoned) return stop("its cordon has been lifted");
   }
@@ -277,10 +250,10 @@ void Drain::take_back(const Migration& leg) {
 // A plan waits for the answers to the last, and the others of a plan for the first to be on record.
 bool Drain::may_start() const {
   if (waiting_.empty() || why_stopped() || (disk_ && !must_plan_ && due_.empty())) return false;
-  return std::ranges::none_of(started_, [&](const Started& each) {
+  return std::ranges::none_of(legs_, [&](const Started& each) {
     if (each.over) return false;
     if (one_by_one_) return !each.overtaken && each.last.state() != Migration::RELEASING;
-    return !each.answered && (must_plan_ || (offers_ == 1 && !each.outbound->is_on_record()));
+    return !each.answered && (must_plan_ || (legs_.offers() == 1 && !each.outbound->is_on_record()));
   });
 }
 
@@ -298,6 +271,23 @@ void Drain::plan() {
   if (!waiting_.empty()) placement_ = std::move(plan.placement);
   must_plan_ = false;
   if (punctuality_) punctuality_->expect(plan.legs, *site_);
+}
+
+void Drain::start_what_may() {
+  while (may_start()) {
+    if (must_plan_) plan();
+    if (due_.empty()) break;
+    const Status status = start_due();
+    if (status.ok()) continue;
+    if (disk_) {
+      due_.clear();
+    } else if (absl::IsUnavailable(status) &&
+               await_registry(host_, order_, [this] { return why_stopped().has_value(); })) {
+      must_plan_ = true;
+    } else {
+      stop(message_of(status));
+    }
+  }
 }
 
 // It passes over the VMs that have gone since the survey.
@@ -325,44 +315,11 @@ Status Drain::start_due() {
 }
 
 Status Drain::start(Leg leg) {
-  const api::StartMigrationRequest request = request_for(leg);
-  {
-    const MutexLock lock(mutex_);
-    leg_ids_.insert(request.id());
-  }
-  ASSIGN_OR_RETURN(Migration status, migrations_.start(request, operator_name_,
-                                                       {leg.least_room_bytes,
-                                                        /*in_order=*/punctuality_.has_value()}));
-  for (const std::string& vm : status.vms()) waiting_.erase(vm);
-  ++offers_;
-  on_leg_(status, request.options());
-  const std::shared_ptr<Outbound> outbound = migrations_.find(status.id()).value_or(nullptr);
-  started_.push_back({std::move(leg), outbound, std::move(status), !outbound, !outbound});
+  const bool all = leg.vms.empty() ||
+                   (std::ssize(leg.vms) == group_.guests_size() && !punctuality_ && !disk_);
+  ASSIGN_OR_RETURN(const VmNames taken, legs_.start(std::move(leg), all));
+  for (const std::string& vm : taken) waiting_.erase(vm);
   return ok();
-}
-
-// A leg for all VMs is a drain of its own, and so takes those that were made since the survey too.
-api::StartMigrationRequest Drain::request_for(const Leg& leg) const {
-  api::StartMigrationRequest request;
-  request.set_id(offers_ == 0 ? order_.id() : migration_id(host_.platform.fresh_seed()));
-  request.set_destination(leg.host);
-  request.set_skip_if_silent(!leg.only_choice);
-  request.set_drain(leg.vms.empty() ||
-                    (std::ssize(leg.vms) == group_.guests_size() && !punctuality_ && !disk_));
-  request.set_part_of_drain(!request.drain());
-  if (request.drain()) {
-    *request.mutable_vms() = order_.staying();
-  } else {
-    request.mutable_vms()->Assign(leg.vms.begin(), leg.vms.end());
-  }
-  *request.mutable_options() = leg.options;
-  if (const int64_t limit = static_cast<int64_t>(leg.options.timeout_ms());
-      limit > 0 && offers_ > 0) {
-    request.mutable_options()->set_timeout_ms(
-        std::max<int64_t>(1, limit - (host_.lock.now() - ordered_at_) / 1ms));
-  }
-  *request.mutable_provisos() = provisos_for(order_, host_.name(), leg, /*first=*/offers_ == 0);
-  return request;
 }
 
 // Returns whether the disk has work. The first leg is always made, since it closes the host.
@@ -371,13 +328,13 @@ bool Drain::use_disk(bool moves_over) {
   const std::optional<std::string> stopped = why_stopped();
   if (stopped) disk_->cancel(*stopped);
   publish(/*last_leg_started=*/false, /*judges=*/moves_over);
-  const VmNames chosen = plan_save(order_, status(), moves_over, host_.lock.now() - ordered_at_);
+  const VmNames chosen = plan_save(order_, status(), moves_over, legs_.age());
   for (const std::string& vm : chosen) {
     const bool is_free = waiting_.erase(vm) > 0 || order_.options().dry_run();
     if (is_free && given_to_disk_.insert(vm).second) for_disk_.insert(vm);
     must_plan_ |= is_free && !due_.empty();
   }
-  for (const Started& started : started_) {
+  for (const Started& started : legs_) {
     const auto is_chosen = [&](const std::string& vm) { return chosen.contains(vm); };
     if (!started.over && std::ranges::any_of(started.last.vms(), is_chosen))
       started.outbound->cancel("it would miss the deadline, so its VMs are saved");
@@ -385,49 +342,25 @@ bool Drain::use_disk(bool moves_over) {
   if (disk_->busy()) return true;
   if (stopped) waiting_.merge(for_disk_);
   const bool closes =
-      moves_over && disk_->statuses().empty() && (started_.empty() || !order_.options().dry_run());
+      moves_over && disk_->statuses().empty() && (legs_.empty() || !order_.options().dry_run());
   if (stopped || (for_disk_.empty() && !closes)) return false;
-  const std::string id = offers_++ == 0 ? order_.id() : migration_id(host_.platform.fresh_seed());
-  {
-    const MutexLock lock(mutex_);
-    leg_ids_.insert(id);
-  }
-  disk_->start(id, std::exchange(for_disk_, {}));
+  disk_->start(legs_.take_id(), std::exchange(for_disk_, {}));
   return true;
 }
 
-// A refusal that no destination had to give. It is recorded like any other. For VMs that have been
-// in an aborted leg, that says enough.
+// For VMs that have been in an aborted leg, that says enough.
 void Drain::refuse_the_rest() {
   VmNames vms = std::exchange(waiting_, {});
-  for (const Started& started : started_) {
+  for (const Started& started : legs_) {
     for (const std::string& vm : started.last.vms()) vms.erase(vm);
   }
   if (vms.empty()) return;
-  const api::Census rest = part_of(group_, vms);
-  Migration status;
-  status.set_id(offers_ == 0 ? order_.id() : migration_id(host_.platform.fresh_seed()));
-  status.set_state(Migration::REFUSED);
-  status.set_reason(tidy_text(why_stopped().value_or(why_none_fits(host_.name(), placement_))));
-  status.set_source(host_.name());
-  status.set_mode(order_.options().mode());
-  status.set_started_by(operator_name_);
-  status.set_started_unix_ms(unix_ms());
-  status.set_footprint_bytes(need_bytes(rest, api::Host()));
-  for (const api::Census::Guest& guest : rest.guests()) {
-    status.add_vms(guest.name());
-    status.set_unshared_bytes(status.unshared_bytes() + guest.pages() * kPageBytes);
-  }
-  if (!order_.options().dry_run())
-    host_.registry.close_migration(status, /*overwrite=*/false).IgnoreError();
-  ++offers_;
-  on_leg_(status, order_.options());
-  started_.push_back({.last = std::move(status), .answered = true, .over = true});
+  legs_.refuse(part_of(group_, vms), why_stopped().value_or(why_none_fits(host_.name(), placement_)));
 }
 
 std::optional<std::string> Drain::why_stopped() const {
   const Duration limit = order_.options().timeout_ms() * 1ms;
-  if (limit > 0s && host_.lock.now() - ordered_at_ >= limit) return "the drain has run out of time";
+  if (limit > 0s && legs_.age() >= limit) return "the drain has run out of time";
   const MutexLock lock(mutex_);
   return stopped_;
 }
@@ -438,8 +371,7 @@ void Drain::stop(const std::string& reason) {
 }
 
 bool Drain::has_leg(const std::string& migration) const {
-  const MutexLock lock(mutex_);
-  return leg_ids_.contains(migration);
+  return leg_number(order_.id(), migration).has_value();
 }
 
 void Drain::publish(bool last_leg_started, bool judges) {
@@ -447,20 +379,17 @@ void Drain::publish(bool last_leg_started, bool judges) {
   status.set_id(order_.id());
   status.set_last_leg_started(last_leg_started);
   status.set_has_deadline(order_.deadline_ms() > 0);
-  status.set_placed(std::ranges::all_of(started_, &Started::answered) && !may_start());
+  status.set_placed(std::ranges::all_of(legs_, &Started::answered) && !may_start());
   if (last_leg_started) status.set_placed(true);
   status.mutable_waiting_vms()->Assign(waiting_.begin(), waiting_.end());
   *status.mutable_placement() = placement_;
   std::vector<std::shared_ptr<Outbound>> outbounds;
-  std::vector<Leg> admitted;
-  for (const Started& started : started_) {
+  for (const Started& started : legs_) {
     *status.add_legs() = started.last;
     // Until `follow` has seen a leg's end, it is not known whether another comes of it.
     outbounds.push_back(last_leg_started ? started.outbound : nullptr);
-    if (started.answered && verdict_on(started.last) != Resolution::kRefused &&
-        verdict_on(started.last) != Resolution::kAborted)
-      admitted.push_back(started.leg);
   }
+  const std::vector<Leg> admitted = legs_.admitted();
   if (admitted.size() > 1) show_as_split(admitted, *status.mutable_placement());
   const std::vector<Migration> saves = disk_ ? disk_->statuses() : saves_made_;
   status.mutable_saves()->Assign(saves.begin(), saves.end());
@@ -482,15 +411,7 @@ api::Drain Drain::status() const {
   for (int i = 0; i < status.legs_size(); ++i) {
     if (outbounds[i]) *status.mutable_legs(i) = outbounds[i]->status();
   }
-  for (const auto& [vm, fate] : fates_of(std::vector(status.legs().begin(), status.legs().end())))
-    (*status.mutable_fates())[vm] = fate;
-  for (const Migration& save : status.saves()) {
-    for (const std::string& vm : save.vms())
-      (*status.mutable_fates())[vm] =
-          save.state() == Migration::COMMITTED ? api::Drain::SAVED : api::Drain::AT_HOME;
-  }
-  for (const std::string& vm : status.waiting_vms())
-    (*status.mutable_fates())[vm] = api::Drain::AT_HOME;
+  for (const auto& [vm, fate] : fates_of(status)) (*status.mutable_fates())[vm] = fate;
   return status;
 }
 

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
-#include <functional>
 #include <memory>
 #include <optional>
 
 #include "agent/drain/disk_legs.h"
+#include "agent/drain/legs.h"
 #include "agent/drain/punctuality.h"
-#include "agent/migrations/migrations.h"
-#include "plan/drain_plan.h"
 
 namespace caravan {
 
@@ -17,8 +14,7 @@ namespace caravan {
 // fails. Call its methods without the lock.
 class Drain {
  public:
-  // Is told of each leg as it starts, and must not block.
-  using Listener = std::function<void(const api::Migration&, const api::MigrationOptions&)>;
+  using Listener = Legs::Listener;
 
   Drain(Host& host, Migrations& migrations, Saves& saves, api::DrainOrder order,
         std::string operator_name, Listener on_leg);
@@ -35,15 +31,7 @@ class Drain {
   void stop(const std::string& reason);
 
  private:
-  struct Started {
-    Leg leg;
-    std::shared_ptr<Outbound> outbound;  // Null if it was over at once.
-    api::Migration last;
-    bool answered = false;
-    bool over = false;
-    std::optional<Instant> committing_since;
-    bool overtaken = false;  // Its commit drags on, so the next leg does not wait for it.
-  };
+  using Started = Legs::Started;
 
   Status look_around();
   Status check_none_moves() const;
@@ -56,9 +44,9 @@ class Drain {
   void take_back(const api::Migration& leg);
   bool may_start() const;
   void plan();
+  void start_what_may();
   Status start_due();
   Status start(Leg leg);
-  api::StartMigrationRequest request_for(const Leg& leg) const;
   bool use_disk(bool moves_over);
   void refuse_the_rest();
   std::optional<std::string> why_stopped() const;
@@ -69,8 +57,6 @@ class Drain {
   Saves& saves_;
   const api::DrainOrder order_;
   const std::string operator_name_;
-  const Listener on_leg_;
-  const Instant ordered_at_;
 
   // Only `begin` and `run` use these.
   bool closed_ = false;  // The host takes no VMs for its sake.
@@ -85,8 +71,7 @@ class Drain {
   std::deque<Leg> due_;    // For some of those.
   bool must_plan_ = true;  // Something has failed since `due_` was planned.
   bool one_by_one_ = false;
-  std::vector<Started> started_;
-  size_t offers_ = 0;
+  Legs legs_;
   // Silent neighbours get a second round. Only one offer waits, so that many cost no more than one.
   bool second_round_ = false;
   bool patient_ = false;
@@ -95,7 +80,6 @@ class Drain {
   mutable Mutex mutex_;
   api::Drain status_ GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<Outbound>> outbounds_ GUARDED_BY(mutex_);  // Those of its legs.
-  std::set<std::string> leg_ids_ GUARDED_BY(mutex_);
   std::optional<std::string> stopped_ GUARDED_BY(mutex_);
 };
 

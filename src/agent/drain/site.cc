@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "plan/leg_ids.h"
 #include "registry/records/listing.h"
 
 namespace caravan {
@@ -33,9 +34,12 @@ google::protobuf::Map<std::string, std::string> provisos_for(const api::DrainOrd
   const bool bound = leg.vms.empty() || std::ranges::any_of(order.apart(), [&](const auto& each) {
                        return std::ranges::count(leg.vms, each.vm()) > 0;
                      });
+  // A host that is going down cannot wait for its operator because some label has changed.
+  const bool heeds_changes = first || bound || order.deadline_ms() == 0;
   google::protobuf::Map<std::string, std::string> provisos;
+  if (!first) provisos[called_off_proviso(order.id())] = "";
   for (const auto& [key, value] : order.provisos()) {
-    if (!key.starts_with(turn_proviso("")) || (first && key == turn_proviso(source)) ||
+    if ((heeds_changes && !key.starts_with(turn_proviso(""))) || (first && key == turn_proviso(source)) ||
         (bound && key == turn_proviso(leg.host)))
       provisos[key] = value;
   }

@@ -1,5 +1,6 @@
 """A host's VMs are found, or its agent does not start, whatever has become of its token."""
 
+import re
 import shutil
 import subprocess
 
@@ -101,4 +102,7 @@ def test_nor_does_it_ask_the_kernel_about_each_of_those_vms(cluster, make_cluste
     calls = tmp_path / "calls"
     tracer = ("strace", "--daemonize", "--trace=fcntl", "--output", calls)
     make_cluster().add_host("crowded", prefix=tracer)
-    assert 0 < calls.read_text().count("F_OFD_GETLK") < len(names)
+    # A question about one of them would be a range that begins among the numbers of inodes.
+    questions = re.findall(r"F_OFD_GETLK, .*l_start=(\d+)", calls.read_text())
+    assert 0 < len(questions) < len(names)
+    assert not [start for start in questions if 1 < int(start) < 1 << 32]

@@ -142,6 +142,10 @@ Result<HostClaim::Place> HostClaim::Known::add(pid_t guest) {
   return place;
 }
 
+void HostClaim::Known::keep_only(const std::set<Place>& wanted) {
+  std::erase_if(cohorts_, [&](const auto& cohort) { return !wanted.contains(cohort.first); });
+}
+
 Result<std::set<HostClaim::Place>> HostClaim::Known::places() const {
   std::set<Place> places;
   for (const auto& [place, members] : cohorts_) {

@@ -43,6 +43,7 @@ class HostClaim {
    public:
     // Returns the place that stands for it in the claim.
     Result<Place> add(pid_t guest);
+    void keep_only(const std::set<Place>& wanted);
     // The places that no other process has a share in.
     Result<std::set<Place>> places() const;
 

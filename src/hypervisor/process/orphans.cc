@@ -388,6 +388,7 @@ Result<std::optional<Stranger>> find_stranger(
     if (counts && !has_left(pid) && status_of(pid, kRegionFd).ok())
       return Stranger{words[2].substr(0, words[2].rfind('-')), words[4]};
   }
+  known.keep_only(places);  // The kernel is asked about each process of those that are kept.
   ASSIGN_OR_RETURN(const std::set<HostClaim::Place> found, known.places());
   for (const HostClaim::Place place : found) places.erase(place);
   return std::nullopt;

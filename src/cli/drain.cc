@@ -63,7 +63,7 @@ Result<Report> see_through(const Client& client, Job& job, const DrainFlags& fla
   if (!flags.dry_run && !flags.destination.empty() && !flags.to_disk) {
     ASSIGN_OR_RETURN(*drain.mutable_legs(0), wait_until_recorded(client, drain.legs(0)));
   }
-  if (!flags.detach) drain = follow(client, *job.agent, std::move(drain), limit);
+  if (!flags.detach) drain = follow(client, *job.agent, job.wish.order, std::move(drain), limit);
   given.clearance.reset();
   const AgentClient timed =
       limit ? job.agent->within(std::max(*limit - Clock::now(), kAbortPatience)) : *job.agent;

@@ -18,6 +18,7 @@
 #include "control/client/migrations.h"
 #include "control/client/parallel.h"
 #include "control/client/short_ids.h"
+#include "control/placement/order_status.h"
 #include "control/placement/rule_store.h"
 #include "control/placement/site.h"
 #include "control/placement/verdict.h"
@@ -302,19 +303,24 @@ Status end_migrations(const Client& client, const Roll& roll, Report& report) {
   std::vector<api::RollHost> hosts;
   std::ranges::copy_if(roll.hosts(), std::back_inserter(hosts),
                        [](const api::RollHost& host) { return !host.migration().empty(); });
-  const auto ends =
-      map_in_parallel(hosts, [&](const api::RollHost& host) -> Result<api::Migration> {
-        ASSIGN_OR_RETURN(const api::Migration found,
-                         show_or_forestall(client, host.migration(), host.migration_source()));
-        return cancel_and_await(client, found);
-      });
+  using Legs = std::vector<api::Migration>;
+  const auto orders = map_in_parallel(hosts, [&](const api::RollHost& host) -> Result<Legs> {
+    api::Drain order;
+    order.set_id(host.migration());
+    ASSIGN_OR_RETURN(order, call_off_order(client, host.migration_source(), order, ""));
+    Legs legs;
+    for (const api::Migration& leg : order.legs()) legs.push_back(cancel_and_await(client, leg));
+    return legs;
+  });
   Json& all = (*report.json)["migrations"] = Json::array();
-  for (const Result<api::Migration>& end : ends) {
-    RETURN_IF_ERROR(end.status());
-    all.push_back(as_json(*end));
-    const Status safe = check_ended_safely(*end);
-    if (!safe.ok()) report.exit = std::max(report.exit, exit_for(safe));
-    report.text += format_end(*end, safe);
+  for (const Result<Legs>& legs : orders) {
+    RETURN_IF_ERROR(legs.status());
+    for (const api::Migration& end : *legs) {
+      all.push_back(as_json(end));
+      const Status safe = check_ended_safely(end);
+      if (!safe.ok()) report.exit = std::max(report.exit, exit_for(safe));
+      report.text += format_end(end, safe);
+    }
   }
   return ok();
 }

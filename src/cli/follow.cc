@@ -8,6 +8,8 @@
 #include "base/units.h"
 #include "cli/views/migration_views.h"
 #include "cli/views/progress.h"
+#include "control/placement/order_status.h"
+#include "plan/drain_plan.h"
 
 namespace caravan {
 namespace {
@@ -26,34 +28,81 @@ Migration with_progress(const std::function<Migration(const OnStatus&)>& wait) {
 }
 
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kSilencePatience = 30s;
 
 // A drain as a terminal follows it. What it has seen of a leg's end stands, since that may be from
 // the registry.
 class DrainWatch {
  public:
-  DrainWatch(const Client& client, const AgentClient& source, api::Drain drain,
-             std::optional<Instant> deadline)
-      : client_(client), source_(source), drain_(std::move(drain)), deadline_(deadline) {}
+  DrainWatch(const Client& client, AgentClient source, const api::DrainOrder& order,
+             api::Drain drain, std::optional<Instant> deadline)
+      : client_(client),
+        source_(std::move(source)),
+        order_(order),
+        drain_(std::move(drain)),
+        deadline_(deadline) {}
 
   api::Drain run() && {
     while (!stopped_waiting) {
       if (std::optional<Migration> leg = next_leg()) {
         follow_leg(*leg);
-      } else if (!has_more() || !refresh()) {
+      } else if (!has_more()) {
         break;
+      } else if (!refresh()) {
+        if (!may_speak_again()) give_up_on_source();
+        std::this_thread::sleep_for(kPollInterval);
       } else if (!next_leg() && has_more()) {
         show_save();
         std::this_thread::sleep_for(kPollInterval);
       }
     }
     tell(save_progress_.finish());
-    for (Migration& leg : *drain_.mutable_legs()) {
-      if (!is_final(leg) && followed_.contains(leg.id())) leg = followed_.at(leg.id());
-    }
+    apply_followed();
+    if (silent_ || drain_.last_leg_started()) keep_only_arrivals_in_time();
     return std::move(drain_);
   }
 
  private:
+  void apply_followed() {
+    for (Migration& leg : *drain_.mutable_legs()) {
+      if (!is_final(leg) && followed_.contains(leg.id())) leg = followed_.at(leg.id());
+    }
+  }
+
+  // The agent's last forecast has not come true for the others.
+  void keep_only_arrivals_in_time() {
+    if (order_.options().dry_run()) return;
+    const Fates fates = fates_of(drain_);
+    for (const std::string& vm : std::exchange(*drain_.mutable_vms_in_time(), {})) {
+      const auto fate = fates.find(vm);
+      const bool safe = fate != fates.end() &&
+                        (fate->second == api::Drain::MOVED || fate->second == api::Drain::SAVED);
+      *(safe ? drain_.add_vms_in_time() : drain_.add_vms_late()) = vm;
+    }
+  }
+
+  // An agent that the registry hears is only busy, or starting, perhaps at a new address.
+  bool may_speak_again() {
+    if (client_.is_direct() || Clock::now() - heard_at_ > kSilencePatience ||
+        !client_.registry().is_alive(source_.host()).value_or(false))
+      return false;
+    source_ = client_.agent(source_.host()).value_or(source_);
+    return true;
+  }
+
+  // An agent that only stands still would go on to another neighbour, after the command had said
+  // that the drain has aborted.
+  void give_up_on_source() {
+    silent_ = true;
+    if (client_.is_direct() || !add_recorded_legs(client_, source_.host(), drain_).ok()) return;
+    apply_followed();
+    if (sum_up(drain_, source_.host()).state() != Migration::ABORTED) return;
+    if (may_be_called_off(order_)) {
+      drain_ = call_off_order(client_, source_.host(), drain_, "its agent has fallen silent")
+                   .value_or(drain_);
+    }
+  }
+
   std::optional<Migration> next_leg() const {
     const auto found = std::ranges::find_if(drain_.legs(), [&](const Migration& leg) {
       return !is_final(leg) && !followed_.contains(leg.id());
@@ -63,7 +112,7 @@ class DrainWatch {
 
   // A leg that stays unsettled is reported as that, once no other VM waits.
   bool has_more() const {
-    if (drain_.last_leg_started() || (deadline_ && Clock::now() > *deadline_)) return false;
+    if (drain_.last_leg_started() || silent_ || (deadline_ && Clock::now() > *deadline_)) return false;
     return !drain_.waiting_vms().empty() || !fresh_ ||
            std::ranges::all_of(drain_.legs(), [&](const Migration& leg) {
              return is_final(leg) || is_final(followed_.at(leg.id()));
@@ -74,12 +123,14 @@ class DrainWatch {
     announce(leg);
     followed_[leg.id()] = with_progress([&](const OnStatus& show) {
       return await_end(client_, leg, {deadline_}, [&](const Migration& status) {
-        if (hurried_ && Clock::now() >= next_look_ && status.state() != Migration::UNKNOWN)
-          hurried_ = refresh();
+        if (drain_.has_deadline() && !drain_.last_leg_started() && !silent_ &&
+            Clock::now() >= next_look_ && status.state() != Migration::UNKNOWN)
+          refresh();
         return show(status);
       });
     });
     fresh_ = false;
+    if (is_final(followed_.at(leg.id()))) heard_at_ = Clock::now();
   }
 
   void show_save() {
@@ -89,23 +140,27 @@ class DrainWatch {
 
   bool refresh() {
     constexpr Duration kLookInterval = 500ms;
-    Result<api::Drain> now = source_.get_drain(drain_.id());
+    apply_followed();
+    Result<api::Drain> now = refresh_order(client_, source_, drain_);
+    next_look_ = Clock::now() + (now.ok() ? 1 : 4) * kLookInterval;
     if (!now.ok()) return false;
     drain_ = *std::move(now);
     fresh_ = true;
-    next_look_ = Clock::now() + kLookInterval;
+    heard_at_ = Clock::now();
     const std::string text = format_punctuality(drain_, "will be");
     if (!drain_.last_leg_started() && std::exchange(said_, text) != text) tell(text);
     return true;
   }
 
   const Client& client_;
-  const AgentClient& source_;
+  AgentClient source_;
+  const api::DrainOrder& order_;
   api::Drain drain_;
   const std::optional<Instant> deadline_;
   std::map<std::string, Migration> followed_;
   bool fresh_ = false;  // `drain_` is newer than any of those.
-  bool hurried_ = drain_.has_deadline();
+  Instant heard_at_ = Clock::now();
+  bool silent_ = false;  // For good.
   Instant next_look_;
   std::string said_;
   Progress save_progress_ = Progress::for_standard_error();
@@ -132,9 +187,9 @@ void announce(const Migration& status) {
   tell(fmt::format("Migration {}: {} to {}\n", status.id(), status.source(), status.destination()));
 }
 
-api::Drain follow(const Client& client, const AgentClient& source, api::Drain drain,
-                  std::optional<Instant> deadline) {
-  return DrainWatch(client, source, std::move(drain), deadline).run();
+api::Drain follow(const Client& client, const AgentClient& source, const api::DrainOrder& order,
+                  api::Drain drain, std::optional<Instant> deadline) {
+  return DrainWatch(client, source, order, std::move(drain), deadline).run();
 }
 
 api::Drain await_last_leg(const AgentClient& source, api::Drain drain,

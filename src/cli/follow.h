@@ -23,8 +23,8 @@ void announce(const api::Migration& status);
 
 // Follows each leg, until no other can start or nobody can tell. Under a deadline it keeps saying
 // which VMs will be in time.
-api::Drain follow(const Client& client, const AgentClient& source, api::Drain drain,
-                  std::optional<Instant> deadline);
+api::Drain follow(const Client& client, const AgentClient& source, const api::DrainOrder& order,
+                  api::Drain drain, std::optional<Instant> deadline);
 // Without a word. It gives the last status that the agent gave.
 api::Drain await_last_leg(const AgentClient& source, api::Drain drain,
                           const std::function<bool()>& given_up);

@@ -67,21 +67,6 @@ Result<Remains> look_under_cordon(const Client& client, const AgentClient& agent
   return remains;
 }
 
-// VMs that have yet to get a leg are as a leg that has yet to be admitted, or else was never made.
-std::vector<Migration> legs_of(const api::Drain& drain, const std::string& source, bool watched) {
-  std::vector<Migration> legs(drain.legs().begin(), drain.legs().end());
-  legs.insert(legs.end(), drain.saves().begin(), drain.saves().end());
-  if (drain.waiting_vms().empty() && !legs.empty()) return legs;
-  Migration& rest = legs.emplace_back();
-  rest.set_id(drain.id());
-  rest.set_source(source);
-  *rest.mutable_vms() = drain.waiting_vms();
-  if (!watched) return legs;
-  rest.set_state(Migration::UNKNOWN);
-  rest.set_reason(fmt::format("these VMs had yet to leave when {} was last heard from", source));
-  return legs;
-}
-
 void add_saves(Report& report, const api::Drain& drain, const Migration& whole) {
   Json& json = *report.json;
   json["saves"] = as_json(std::vector(drain.saves().begin(), drain.saves().end()));
@@ -108,11 +93,12 @@ Report report_drain(const Client& client, const AgentClient& agent, const Wish& 
                     const GivenOrder& given, Cordon before, const MoveFlags& flags) {
   const api::Drain& drain = given.drain;
   const std::vector<Migration> groups(drain.legs().begin(), drain.legs().end());
-  const std::vector<Migration> legs =
-      legs_of(drain, wish.source, !flags.detach && !stopped_waiting);
-  const Migration whole = sum_up(legs);
+  const bool watched = !flags.detach && !stopped_waiting;
+  const Migration whole =
+      sum_up(drain, wish.source, watched ? Migration::UNKNOWN : Migration::ADMITTING);
+  const int parts = drain.legs_size() + drain.saves_size() + (drain.waiting_vms().empty() ? 0 : 1);
   Report report = report_move(whole, flags);
-  if (legs.size() > 1 || !drain.saves().empty()) {
+  if (parts > 1 || !drain.saves().empty()) {
     report.text.clear();
     for (const Migration& leg : groups) report.text += report_move(leg, flags).text;
     for (const Migration& save : drain.saves()) {
@@ -122,14 +108,12 @@ Report report_drain(const Client& client, const AgentClient& agent, const Wish& 
       report.text += fmt::format("{} had yet to leave; see `caravan migration list --host {}`.\n",
                                  count_of(drain.waiting_vms_size(), "VM"), wish.source);
     }
-    if (whole.state() == Migration::FITS && legs.size() > 1)
+    if (whole.state() == Migration::FITS && parts > 1)
       report.text += "In all it should take about " +
                      format_duration(from_seconds(whole.seconds_left())) + ".\n";
   }
-  if (!is_one_migration(wish.order)) {
-    (*report.json)["groups"] = as_json(groups);
-    report.json->update(as_json(drain.placement()));
-  }
+  (*report.json)["groups"] = as_json(groups);
+  report.json->update(as_json(drain.placement()));
   if (wish.order.to_disk()) add_saves(report, drain, whole);
   if (wish.order.deadline_ms() > 0) add_punctuality(report, drain, flags.dry_run);
   for (const api::Host& host : given.neighbours) {

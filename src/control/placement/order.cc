@@ -87,6 +87,7 @@ void add_rules(api::DrainOrder& order, const std::string& source, const Clearanc
 Result<api::Drain> send_order(const Client& client, const AgentClient& agent, const Wish& wish,
                               api::DrainOrder order) {
   order.set_id(migration_id(fresh_seed()));
+  if (wish.before_sending) RETURN_IF_ERROR(wish.before_sending(order));
   if (const int64_t time_ms = static_cast<int64_t>(order.deadline_ms()); time_ms > 0)
     order.set_deadline_ms(std::max<int64_t>(1, time_ms - (Clock::now() - wish.since) / 1ms));
   Result<api::Drain> started = agent.start_drain(order);
@@ -126,6 +127,8 @@ bool hold_back(const Bindings& movers, api::DrainOrder& order, api::StartMigrati
   return order.held_size() > before;
 }
 
+}  // namespace
+
 api::Drain drain_of(Migration leg) {
   api::Drain drain;
   drain.set_id(leg.id());
@@ -134,8 +137,6 @@ api::Drain drain_of(Migration leg) {
   *drain.add_legs() = std::move(leg);
   return drain;
 }
-
-}  // namespace
 
 Result<std::vector<api::Host>> read_neighbours(const Client& client, const api::Host& source,
                                                bool ask) {
@@ -167,7 +168,7 @@ Result<GivenOrder> give_order(const Client& client, const Wish& wish) {
   *order.mutable_staying() = of_the_living.vms();
   if (only_saves(order)) return order_save(client, agent, wish, order);
   GivenOrder given;
-  if (order.deadline_ms() > 0)
+  if (goes_by_priority(order))
     RETURN_IF_ERROR(add_priorities(client, wish.source, order, given.unranked));
   ASSIGN_OR_RETURN(given.neighbours, find_targets(client, wish, source));
   std::vector<std::string> short_list;

@@ -22,6 +22,8 @@ struct Wish {
   std::map<std::string, uint64_t> pretended;
   bool ignore_rules = false;
   GivenUp given_up;  // Once it says so, nothing more is started or waited for.
+  // Sees each order just before the agent does. An error stops it.
+  std::function<Status(const api::DrainOrder&)> before_sending;
 };
 
 struct GivenOrder {
@@ -35,6 +37,9 @@ struct GivenOrder {
 // It returns once the VMs' hosts have answered, or else once a named destination has been asked.
 // If a rule forbids the drain, it has one leg, which is REFUSED.
 Result<GivenOrder> give_order(const Client& client, const Wish& wish);
+
+// The status of an order that has this one leg.
+api::Drain drain_of(api::Migration leg);
 
 // The best for a group like the source's first. The best few are asked for their figures, if `ask`.
 Result<std::vector<api::Host>> read_neighbours(const Client& client, const api::Host& source,

@@ -238,16 +238,21 @@ class DryRun {
       }
     }
     const SiteView view(name, {hosts.begin(), hosts.end()}, std::move(rules));
-    const DrainPlan plan = plan_for_roll(step.site->groups[name], view);
+    const api::Census& group = step.site->groups[name];
+    const DrainPlan plan = plan_for_roll(group, view, roll_.options().to_disk());
+    int64_t left = group.guests_size();
     for (const Leg& leg : plan.legs) {
+      left -= std::ssize(leg.vms);
       note_doubling(*step.site, name, leg.host);
       auto& shown = add_move(step, {name, leg.host, {leg.vms.begin(), leg.vms.end()}});
       shown.set_tight(leg.tight);
-      shown.set_part(plan.legs.size() > 1);
+      shown.set_part(std::ssize(leg.vms) < group.guests_size());
     }
-    Status placed = plan.legs.empty() ? why_stranded(view, plan) : ok();
-    if (placed.ok() || !roll_.options().to_disk()) return placed;
-    add_move(step, {name}).set_to_disk(true);
+    if (left == 0) return ok();
+    if (!roll_.options().to_disk()) return why_stranded(view, plan);
+    auto& saved = add_move(step, {name});
+    saved.set_to_disk(true);
+    saved.set_part(!plan.legs.empty());
     return ok();
   }
 

@@ -22,6 +22,7 @@
 #include "control/roll/roll.h"
 #include "control/roll/roll_store.h"
 #include "control/roll/schedule.h"
+#include "plan/placement.h"
 #include "registry/records/entries.h"
 #include "registry/records/keys.h"
 #include "registry/records/template_tag.h"
@@ -217,39 +218,43 @@ Status HostTask::check_in_charge() const {
 }
 
 Status HostTask::drain() const {
-  if (options().to_disk()) {
+  Wish wish{host.name(), order_for_roll(host.destination())};
+  *wish.order.mutable_options() = options().migration();
+  if (host.destination().empty()) RETURN_IF_ERROR(choose_targets(wish));
+  if (options().to_disk() && !wish.order.to_disk()) {
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
     ASSIGN_OR_RETURN(const std::vector<std::string> saved, saved_vms(agent));
-    if (!saved.empty()) return save();  // An earlier attempt has got so far.
+    wish.order.set_to_disk(!saved.empty());  // An earlier attempt has got so far.
   }
-  if (!host.destination().empty())
-    return send_away(request_to_drain(host.destination(), {}, options().migration()));
-  const Status scattered = scatter();
-  // Saved VMs stand still, so a neighbour that may yet take them gets its retries first.
-  const bool nowhere =
-      absl::IsResourceExhausted(scattered) ||
-      (absl::IsFailedPrecondition(scattered) && host.failed_attempts() >= options().retries());
-  return nowhere && options().to_disk() ? save() : scattered;
+  return moves.carry_out(std::move(wish), [&](const api::DrainOrder& order) {
+    for (const api::Host& target : order.site().neighbours()) {
+      if (takes_vms(target) || !order.destination().empty())
+        RETURN_IF_ERROR(note_doubling(client, roll, host.name(), target.name()));
+    }
+    return ok();
+  });
 }
 
-Status HostTask::save() const {
-  RETURN_IF_ERROR(check_in_charge());
+// A host that is hopeless gets no order, unless its disk will do. Saved VMs stand still, so a
+// neighbour that may yet take them gets its retries first.
+Status HostTask::choose_targets(Wish& wish) const {
+  constexpr size_t kMostAlternatives = 12;  // Each is noted as a doubling.
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
-  Wish wish{host.name()};
-  wish.order.set_to_disk(true);
-  ASSIGN_OR_RETURN(GivenOrder given, give_order(client, wish));
-  const auto is_saving = [](const api::Drain& drain) {
-    return !drain.last_leg_started() ||
-           std::ranges::any_of(drain.saves(), [](const auto& each) { return !is_final(each); });
-  };
-  for (Poll poll; is_saving(given.drain); poll.pause()) {
-    ASSIGN_OR_RETURN(given.drain, agent.get_drain(given.drain.id()));
+  ASSIGN_OR_RETURN(const api::Host self, agent.get_host());
+  ASSIGN_OR_RETURN(const api::Census group, agent.survey({}));
+  ASSIGN_OR_RETURN(const std::vector<api::Host> neighbours, read_neighbours(client, self));
+  ASSIGN_OR_RETURN(RuleMap rules, read_rule_map(client));
+  const SiteView site(host.name(), neighbours, std::move(rules));
+  const DrainPlan plan = plan_for_roll(group, site);
+  const Status placed =
+      plan.legs.empty() && !group.guests().empty() ? why_stranded(site, plan) : ok();
+  wish.order.set_to_disk(options().to_disk() && (absl::IsResourceExhausted(placed) ||
+                                                 host.failed_attempts() >= options().retries()));
+  for (const api::Host& other : neighbours | std::views::drop(kMostAlternatives)) {
+    if (std::ranges::count(plan.legs, other.name(), &Leg::host) == 0)
+      wish.shunned.insert(other.name());
   }
-  for (const api::Migration& each : given.drain.saves()) {
-    if (each.state() != api::Migration::COMMITTED)
-      return error(Code::kFailedPrecondition, "its VMs were not saved: {}", each.reason());
-  }
-  return ok();
+  return wish.order.to_disk() ? ok() : placed;
 }
 
 // An agent that has restarted has begun by itself. A hook that wipes the disk must halt the roll.
@@ -260,45 +265,6 @@ Status HostTask::resume_vms(const AgentClient& agent) const {
   return error(Code::kDataLoss, "it lacks {}; see `caravan vm list --host {}`",
                (remains.lost_vms.empty() ? remains.unknown_vms : remains.lost_vms).front(),
                host.name());
-}
-
-// One group at a time, so that the roll's record names the one migration that may be under way.
-Status HostTask::scatter() const {
-  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
-  ASSIGN_OR_RETURN(const api::Host self, agent.get_host());
-  ASSIGN_OR_RETURN(api::Census rest, agent.survey({}));
-  ASSIGN_OR_RETURN(const std::vector<api::Host> neighbours, read_neighbours(client, self));
-  ASSIGN_OR_RETURN(RuleMap rules, read_rule_map(client));
-  SiteView site(host.name(), neighbours, std::move(rules));
-  Status refusal;
-  while (!rest.guests().empty()) {
-    const DrainPlan plan = plan_for_roll(rest, site);
-    if (plan.legs.empty()) return refusal.ok() ? why_stranded(site, plan) : refusal;
-    const Leg& leg = plan.legs.front();
-    api::StartMigrationRequest request = request_to_drain(leg.host, {}, options().migration());
-    if (plan.legs.size() > 1) {
-      request.set_drain(false);
-      request.set_part_of_drain(true);
-      request.mutable_vms()->Assign(leg.vms.begin(), leg.vms.end());
-    }
-    request.set_skip_if_silent(!leg.only_choice);
-    const api::Census part = part_of(rest, VmNames(leg.vms.begin(), leg.vms.end()));
-    if (Status sent = send_away(request); absl::IsFailedPrecondition(sent)) {
-      site.note_refusal(leg.host, SiteView::Refusal::kOfAnything, part, message_of(sent));
-      refusal = std::move(sent);
-    } else {
-      RETURN_IF_ERROR(sent);
-      site.note_arrival(leg.host, part);
-      ASSIGN_OR_RETURN(rest, agent.survey({}));
-    }
-  }
-  return ok();
-}
-
-Status HostTask::send_away(const api::StartMigrationRequest& request) const {
-  return moves.carry_out(host.name(), request, [&] {
-    return note_doubling(client, roll, host.name(), request.destination());
-  });
 }
 
 Status HostTask::refill() const {

@@ -42,10 +42,8 @@ struct HostTask {
   Result<std::string> look_for_return(const api::RollOptions& ordered, const api::Host& now) const;
   void note_return(const AgentClient& agent) const;
   Status drain() const;
-  Status scatter() const;
-  Status save() const;
+  Status choose_targets(Wish& wish) const;
   Status resume_vms(const AgentClient& agent) const;
-  Status send_away(const api::StartMigrationRequest& request) const;
   Status take_in() const;
   Status move(const std::vector<std::string>& vms, const std::string& from,
               const std::string& to) const;

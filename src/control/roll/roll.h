@@ -95,7 +95,7 @@ void excuse_deleted(api::Roll& roll, const std::string& host, int64_t now_ms);
 // The registry has been silent, so no pending host counts as having been away before `until_ms`.
 void excuse_absences(api::Roll& roll, const Fleet& fleet, int64_t until_ms, int64_t now_ms);
 // Gives the roll's mixes as they are now, or null if that is not known yet. It is asked only once a
-// site is through. If it is empty, there are none.
+// site may need a refill. If it is empty, there are none.
 using MixFinder = std::function<const Mixes*()>;
 // Begins as many hosts as are allowed, and ends the roll when nothing is left to do. It gives the
 // hosts for whose surveys a site waits. Without `surveys`, it goes by the hosts' figures alone.

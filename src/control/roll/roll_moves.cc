@@ -10,8 +10,10 @@
 #include "control/client/migrations.h"
 #include "control/client/sightings.h"
 #include "control/client/unsettled.h"
+#include "control/placement/order_status.h"
 #include "control/placement/polling.h"
 #include "migration/protocol/timing.h"
+#include "plan/leg_ids.h"
 
 namespace caravan {
 namespace {
@@ -29,6 +31,12 @@ Duration time_to_settle(const api::MigrationOptions& options) {
 
 bool is_over(const Migration& status) { return is_final(status) || awaits_operator(status); }
 
+// Whichever leg it names, its order starts no other.
+void cancel(const Client& client, const std::string& source, const std::string& id) {
+  if (const Result<AgentClient> agent = client.agent(source); agent.ok())
+    agent->cancel_migration(id).IgnoreError();
+}
+
 }  // namespace
 
 RollMoves::RollMoves(Client client, const api::RollHost& host,
@@ -45,7 +53,7 @@ RollMoves::RollMoves(Client client, const api::RollHost& host,
 
 Status RollMoves::finish_earlier(const api::MigrationOptions& options) {
   if (is_done_with_it()) return ok();
-  ASSIGN_OR_RETURN(const Migration status, settle(options));
+  ASSIGN_OR_RETURN(const Migration status, settle({}, options));
   return account_for(status);
 }
 
@@ -70,7 +78,7 @@ Status RollMoves::account_for(const Migration& status) {
     }
   }
   const MutexLock lock(mutex_);
-  if (status.id() != id_) return safe;
+  if (!leg_number(id_, status.id())) return safe;
   accounted_for_ = unknown.empty();
   unknown_vms_ = std::move(unknown);
   return safe;
@@ -85,27 +93,48 @@ Status RollMoves::check_accounted_for() const {
                                id_, source_, fmt::join(unknown_vms_, ", ")));
 }
 
-Status RollMoves::carry_out(const std::string& source, const api::StartMigrationRequest& request,
-                            const std::function<Status()>& prepare) {
+Status RollMoves::carry_out(Wish wish,
+                            const std::function<Status(const api::DrainOrder&)>& prepare) {
+  const api::MigrationOptions& options = wish.order.options();
+  wish.given_up = given_up_for(options);
+  wish.before_sending = [&](const api::DrainOrder& order) {
+    RETURN_IF_ERROR(prepare(order));
+    return announce(wish.source, order.id(), options);
+  };
+  // It has the turns that later legs may need.
+  const Result<GivenOrder> given = give_order(client_, wish);
+  return conclude(given.ok() ? Result<api::Drain>(given->drain) : given.status(), options);
+}
+
+Status RollMoves::carry_out(const std::string& source, const api::StartMigrationRequest& request) {
   const api::MigrationOptions& options = request.options();
-  std::string id;
-  const GivenUp given_up = [this, deadline = time_limit_for(options)] {
+  const BeforeStart before_start = [&](api::StartMigrationRequest& offer) {
+    offer.set_id(migration_id(fresh_seed()));
+    return announce(source, offer.id(), options);
+  };
+  const Result<Migration> started = start_migration(
+      client_, source, request, /*ignore_rules=*/false, given_up_for(options), before_start);
+  return conclude(started.ok() ? Result<api::Drain>(drain_of(*started)) : started.status(),
+                  options);
+}
+
+GivenUp RollMoves::given_up_for(const api::MigrationOptions& options) const {
+  return [this, deadline = time_limit_for(options)] {
     return directive_ != Directive::kGoOn || (deadline && Clock::now() > *deadline);
   };
-  const BeforeStart before_start = [&](api::StartMigrationRequest& offer) {
-    RETURN_IF_ERROR(prepare());
-    RETURN_IF_ERROR(finish_earlier(options));
-    RETURN_IF_ERROR(announce(source, offer));
-    id = offer.id();
-    return ok();
-  };
-  Result<Migration> status =
-      start_migration(client_, source, request, /*ignore_rules=*/false, given_up, before_start);
-  if (status.ok() && status->id() == id) {
-    status = see_through(*status, Whose::kOwn, options);
+}
+
+Status RollMoves::conclude(const Result<api::Drain>& started,
+                           const api::MigrationOptions& options) {
+  MutexLock lock(mutex_);
+  const bool announced = started.ok() && started->id() == id_;
+  lock.unlock();
+  Result<Migration> status = started.ok() ? Result<Migration>(sum_up(*started, host_)) : started.status();
+  if (announced) {
+    status = settle(*started, options);
   } else if (!has_seen_the_end()) {
     // Whatever went wrong afterwards, that one may have begun.
-    ASSIGN_OR_RETURN(const Migration latest, settle(options));
+    ASSIGN_OR_RETURN(const Migration latest, settle({}, options));
     if (verdict_on(latest) != Resolution::kRefused) status = latest;
   }
   RETURN_IF_ERROR(status.status());
@@ -153,12 +182,12 @@ Status RollMoves::await_quiet(const api::MigrationOptions& options) {
 }
 
 // The write that stores the id also shows that this runner is still in charge.
-Status RollMoves::announce(const std::string& source, api::StartMigrationRequest& request) {
+Status RollMoves::announce(const std::string& source, const std::string& id,
+                           const api::MigrationOptions& options) {
+  RETURN_IF_ERROR(finish_earlier(options));
   if (directive_ != Directive::kGoOn) return called_off();
-  request.set_id(migration_id(fresh_seed()));
-  request.set_cordoned(true);
   MutexLock lock(mutex_);
-  id_ = request.id();
+  id_ = id;
   source_ = source;
   ended_ = accounted_for_ = false;
   runner_.signal();
@@ -170,15 +199,53 @@ Status RollMoves::announce(const std::string& source, api::StartMigrationRequest
   return directive_ == Directive::kGoOn ? ok() : called_off();
 }
 
-Result<Migration> RollMoves::settle(const api::MigrationOptions& options) {
-  Migration known;
-  {
-    const MutexLock lock(mutex_);
-    known.set_id(id_);
-    known.set_source(source_);
+// Follows the latest order from that status, if it has one, and gives the sum of its legs. Once it
+// returns that, no further leg starts.
+Result<Migration> RollMoves::settle(api::Drain order, const api::MigrationOptions& options) {
+  MutexLock lock(mutex_);
+  const std::string source = source_;
+  order.set_id(id_);
+  lock.unlock();
+  std::map<std::string, Migration> followed;
+  for (Poll poll;; poll.pause()) {
+    for (Migration& leg : *order.mutable_legs()) {
+      if (!is_over(leg) && !followed.contains(leg.id())) {
+        ASSIGN_OR_RETURN(followed[leg.id()], see_through(leg, Whose::kOwn, options));
+        poll = {};
+      }
+      if (!is_final(leg) && followed.contains(leg.id())) leg = followed.at(leg.id());
+    }
+    if (order.last_leg_started()) break;
+    const bool stuck = !std::ranges::all_of(order.legs(), [](auto& leg) { return is_final(leg); });
+    if (directive_ == Directive::kCancel) cancel(client_, source, order.id());
+    ASSIGN_OR_RETURN(order, look_up(order, source, /*calls_off=*/stuck));
   }
-  ASSIGN_OR_RETURN(const Migration status, look_up(known, Whose::kOwn));
-  return see_through(status, Whose::kOwn, options);
+  for (const Migration& leg : order.legs()) {
+    if (leg.state() != Migration::REFUSED) destinations_.insert(leg.destination());
+  }
+  Migration whole = sum_up(order, source);
+  lock.lock();
+  ended_ = is_final(whole);
+  accounted_for_ = whole.state() != Migration::ABORTED;
+  return whole;
+}
+
+// A silent agent is waited for while the registry hears it. After that it must start nothing that
+// the roll's limits do not count.
+Result<api::Drain> RollMoves::look_up(const api::Drain& known, const std::string& source,
+                                      bool calls_off) const {
+  const Instant began = Clock::now();
+  for (Poll poll; is_wanted(Whose::kOwn); poll.pause()) {
+    const Result<AgentClient> agent = client_.agent(source);
+    Result<api::Drain> now = agent.ok() ? refresh_order(client_, *agent, known) : agent.status();
+    if (now.ok() && !calls_off) return now;
+    if (!calls_off && directive_ == Directive::kGoOn && Clock::now() - began < kCancelPatience &&
+        client_.registry().is_alive(source).value_or(true))
+      continue;
+    now = call_off_order(client_, source, now.value_or(known), "the roll has called it off");
+    if (!absl::IsUnavailable(now.status())) return now;
+  }
+  return called_off();
 }
 
 // Where a command would stop and say that it is unsettled, a roll says so too. But it waits on
@@ -194,8 +261,7 @@ Result<Migration> RollMoves::see_through(Migration status, Whose whose,
     if (!is_wanted(whose)) return false;
     if (directive_ == Directive::kCancel && !is_final(latest) && Clock::now() >= next_cancel) {
       if (!cancelled) cancelled = Clock::now();
-      if (const Result<AgentClient> source = client_.agent(latest.source()); source.ok())
-        source->cancel_migration(latest.id()).IgnoreError();
+      cancel(client_, latest.source(), latest.id());
       next_cancel = Clock::now() + 1s;
     }
     return is_patient();
@@ -216,11 +282,6 @@ Result<Migration> RollMoves::see_through(Migration status, Whose whose,
     }
     say(message_of(check_ended_safely(status)));
   }
-  if (whose == Whose::kAnothers) return status;
-  if (status.state() != Migration::REFUSED) destinations_.insert(status.destination());
-  const MutexLock lock(mutex_);
-  ended_ = is_final(status);
-  accounted_for_ = status.state() != Migration::ABORTED;
   return status;
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
-// The migrations that one step of a roll starts or waits for.
+// The orders and migrations that one step of a roll starts or waits for.
 //
 // A roll stores the id of each of its own before that can start, and starts no other for that host
-// until it has seen the first one end. So whoever reads the roll knows what may be under way.
+// until it has seen the first one end. So whoever reads the roll knows what may be under way. A
+// refill is a migration, which is followed like an order that has one leg.
 
 #include <atomic>
 #include <functional>
@@ -15,6 +16,7 @@
 #include "base/notifier.h"
 #include "control/client/client.h"
 #include "control/placement/drain.h"
+#include "control/placement/order.h"
 #include "control/placement/verdict.h"
 #include "proto/fleet.pb.h"
 
@@ -36,15 +38,15 @@ class RollMoves {
   RollMoves(Client client, const api::RollHost& host, const std::atomic<Directive>& directive,
             Notifier& runner);
 
-  // Sees to its end the migration that an earlier attempt or runner has left, if there is one. It
+  // Sees to its end the order that an earlier attempt or runner has left, if there is one. It
   // gives the errors of `check_ended_safely`, and DATA_LOSS if its source has lost VMs of it.
   Status finish_earlier(const api::MigrationOptions& options);
   // An error that `is_unsettled` if the latest look left the fate of such VMs open.
   Status check_accounted_for() const;
-  // OK if the migration has committed, and ABORTED if it has aborted. `prepare` comes just before
-  // each offer.
-  Status carry_out(const std::string& source, const api::StartMigrationRequest& request,
-                   const std::function<Status()>& prepare = ok);
+  // OK if every VM has moved or is saved, and ABORTED if a leg has aborted. `prepare` comes just
+  // before the agent hears an order.
+  Status carry_out(Wish wish, const std::function<Status(const api::DrainOrder&)>& prepare);
+  Status carry_out(const std::string& source, const api::StartMigrationRequest& request);
   // Waits until no migration of anybody's can take VMs from the host or bring it any. It cancels
   // none.
   Status await_quiet(const api::MigrationOptions& options);
@@ -63,8 +65,12 @@ class RollMoves {
 
   bool has_seen_the_end() const;
   Status account_for(const api::Migration& status);
-  Status announce(const std::string& source, api::StartMigrationRequest& request);
-  Result<api::Migration> settle(const api::MigrationOptions& options);
+  GivenUp given_up_for(const api::MigrationOptions& options) const;
+  Status announce(const std::string& source, const std::string& id,
+                  const api::MigrationOptions& options);
+  Status conclude(const Result<api::Drain>& started, const api::MigrationOptions& options);
+  Result<api::Migration> settle(api::Drain order, const api::MigrationOptions& options);
+  Result<api::Drain> look_up(const api::Drain& known, const std::string& source, bool calls_off) const;
   Result<api::Migration> see_through(api::Migration status, Whose whose,
                                      const api::MigrationOptions& options);
   Result<api::Migration> look_up(const api::Migration& known, Whose whose) const;

@@ -55,6 +55,7 @@ class Site {
     if (receiving || host.state() == api::Host::UNREACHABLE) return;
     if (takes_vms(host))
       (host.vms() == 0 && member.is(RollHost::DONE) ? spares_ : occupied_).push_back(member);
+    has_returned_ |= member.in_roll() && member.is(RollHost::DONE);
     if (!member.is(RollHost::PENDING)) return;
     through_ = false;
     if (member.progress->retry_unix_ms() <= now_ms) {
@@ -158,6 +159,10 @@ class Site {
     if (!spares_.empty() && waits_for_surveys(due_)) return std::nullopt;
     if (!idle_) return std::nullopt;
     if (through_) return may_refill_ ? refill() : std::nullopt;
+    if (givens_->roll.options().to_disk() && spares_.empty() && may_refill_ && has_returned_) {
+      const bool unknown = givens_->find_mixes && givens_->find_mixes() == nullptr;
+      if (std::optional<Turn> back = refill(); back || unknown || !to_survey_.empty()) return back;
+    }
     if (std::optional<Option> doubled = doubling_up()) keep_roomier(best, *std::move(doubled));
     if ((!best || best->turn.tight) && waits_for_surveys(due_)) return std::nullopt;
     if (best) return best->turn;
@@ -311,6 +316,7 @@ class Site {
   std::vector<Member> spares_;    // Ready, empty and serviced.
   std::vector<Member> occupied_;  // The other ready ones.
   bool may_refill_ = true;
+  bool has_returned_ = false;  // Some host has, from its service.
   uint32_t drains_ = 0;
   bool idle_ = true;     // Nothing is going on that could yield a spare.
   bool through_ = true;  // No host that answers has yet to have its turn.
@@ -344,10 +350,18 @@ std::vector<Site> sites_of(const Givens& givens, int64_t now_ms) {
 
 }  // namespace
 
-DrainPlan plan_for_roll(const api::Census& group, const SiteView& site) {
+api::DrainOrder order_for_roll(const std::string& destination) {
   api::DrainOrder order;
-  if (DrainPlan whole = plan_drain(order, group, site); !whole.legs.empty()) return whole;
-  order.set_split(true);
+  order.set_destination(destination);
+  order.set_split(destination.empty());
+  order.set_sparing(true);
+  order.set_no_cordon(true);
+  return order;
+}
+
+DrainPlan plan_for_roll(const api::Census& group, const SiteView& site, bool to_disk) {
+  api::DrainOrder order = order_for_roll("");
+  order.set_to_disk(to_disk);
   return plan_drain(order, group, site);
 }
 

@@ -11,7 +11,8 @@
 //
 // Only a site that cannot go on otherwise doubles two groups up on one host, which makes a spare.
 // If no group fits beside another, one is split among several hosts. When the site is through,
-// refills part the groups that are still mixed, and put a split one together again.
+// refills part the groups that are still mixed, and put a split one together again. A host
+// that has saved some of its VMs leaves no spare, so it gets the others back at once.
 
 #include <string>
 #include <vector>
@@ -46,8 +47,10 @@ inline constexpr int64_t kMostTurnsAtOnce = 128;
 Turns next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms,
                  const Surveys* surveys = nullptr, const MixFinder& find_mixes = {});
 
-// Where a host's VMs go if its turn names no destination. They are split only if they must be.
-DrainPlan plan_for_roll(const api::Census& group, const SiteView& site);
+// The order that a host gets in its turn. Without a destination it is split, if it must be.
+api::DrainOrder order_for_roll(const std::string& destination);
+// What its agent is expected to make of that one.
+DrainPlan plan_for_roll(const api::Census& group, const SiteView& site, bool to_disk = false);
 // For such a plan that has no legs. RESOURCE_EXHAUSTED if waiting for a neighbour would not help.
 Status why_stranded(const SiteView& site, const DrainPlan& plan);
 

@@ -52,6 +52,23 @@ void give(const Client& client, Job& job) {
   }
 }
 
+// An order ends with its agent. But a deadline will not wait for the operator, so the next agent is
+// given it again.
+void follow_order(const Client& client, Job& job, GivenOrder& given, std::optional<Instant> limit,
+                  bool alone) {
+  api::Drain& all = given.drain;
+  all = follow(client, *job.agent, job.wish.order, std::move(all), limit, alone);
+  while (all.has_deadline() && all.last_leg_started() && !job.wish.order.options().dry_run() &&
+         !stopped_waiting && verdict_on(sum_up(all, job.wish.source)) != Resolution::kDone) {
+    if (!absl::IsNotFound(job.agent->get_drain(all.id()).status())) return;
+    given.clearance.reset();
+    Result<GivenOrder> again = give_order(client, job.wish);
+    if (!again.ok()) return;
+    all = in_sequence(std::move(all), follow(client, *job.agent, job.wish.order,
+                                             std::move(again->drain), limit, alone));
+  }
+}
+
 Result<Report> see_through(const Client& client, Job& job, const DrainFlags& flags) {
   ASSIGN_OR_RETURN(GivenOrder given, std::move(job.given));
   const std::optional<Instant> limit = time_limit_for(flags.options);
@@ -63,7 +80,7 @@ Result<Report> see_through(const Client& client, Job& job, const DrainFlags& fla
   if (!flags.dry_run && !flags.destination.empty() && !flags.to_disk) {
     ASSIGN_OR_RETURN(*drain.mutable_legs(0), wait_until_recorded(client, drain.legs(0)));
   }
-  if (!flags.detach) drain = follow(client, *job.agent, job.wish.order, std::move(drain), limit);
+  if (!flags.detach) follow_order(client, job, given, limit, job.wish.shunned.size() <= 1);
   given.clearance.reset();
   const AgentClient timed =
       limit ? job.agent->within(std::max(*limit - Clock::now(), kAbortPatience)) : *job.agent;
@@ -121,7 +138,7 @@ Result<Report> drain_several(const Client& client, const DrainFlags& flags, Inst
   std::map<std::string, Job> jobs;
   for (const auto& [name, host] : hosts) {
     Wish& wish = jobs[name].wish = wish_for(name, flags, since);
-    wish.order.set_split(true);
+    wish.order.set_split(!only_saves(wish.order));
     for (const auto& other : hosts) wish.shunned.insert(other.first);
   }
   for (const std::string& name : flags.staying) {
@@ -132,7 +149,10 @@ Result<Report> drain_several(const Client& client, const DrainFlags& flags, Inst
   }
   give_all(client, hosts, jobs);
   std::map<std::string, Result<Report>> reports;
-  for (auto& [name, job] : jobs) reports[name] = see_through(client, job, flags);
+  std::vector<Job*> all;
+  for (auto& [name, job] : jobs) all.push_back(&job);
+  auto ends = map_in_parallel(all, [&](Job* job) { return see_through(client, *job, flags); });
+  for (size_t i = 0; i < all.size(); ++i) reports[all[i]->wish.source] = std::move(ends[i]);
   return report_drains(std::move(reports), flags.dry_run);
 }
 

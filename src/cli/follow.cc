@@ -35,12 +35,13 @@ constexpr Duration kSilencePatience = 30s;
 class DrainWatch {
  public:
   DrainWatch(const Client& client, AgentClient source, const api::DrainOrder& order,
-             api::Drain drain, std::optional<Instant> deadline)
+             api::Drain drain, std::optional<Instant> deadline, bool alone)
       : client_(client),
         source_(std::move(source)),
         order_(order),
         drain_(std::move(drain)),
-        deadline_(deadline) {}
+        deadline_(deadline),
+ alone_(alone) {}
 
   api::Drain run() && {
     while (!stopped_waiting) {
@@ -126,7 +127,7 @@ class DrainWatch {
         if (drain_.has_deadline() && !drain_.last_leg_started() && !silent_ &&
             Clock::now() >= next_look_ && status.state() != Migration::UNKNOWN)
           refresh();
-        return show(status);
+        return alone_ ? show(status) : !stopped_waiting;
       });
     });
     fresh_ = false;
@@ -134,7 +135,7 @@ class DrainWatch {
   }
 
   void show_save() {
-    if (drain_.saves().empty() || is_final(*drain_.saves().rbegin())) return;
+    if (!alone_ || drain_.saves().empty() || is_final(*drain_.saves().rbegin())) return;
     tell(save_progress_.update(*drain_.saves().rbegin(), Clock::now()));
   }
 
@@ -148,7 +149,8 @@ class DrainWatch {
     fresh_ = true;
     heard_at_ = Clock::now();
     const std::string text = format_punctuality(drain_, "will be");
-    if (!drain_.last_leg_started() && std::exchange(said_, text) != text) tell(text);
+    if (!drain_.last_leg_started() && std::exchange(said_, text) != text && !text.empty())
+      tell(alone_ ? text : source_.host() + ": " + text);
     return true;
   }
 
@@ -157,6 +159,7 @@ class DrainWatch {
   const api::DrainOrder& order_;
   api::Drain drain_;
   const std::optional<Instant> deadline_;
+  const bool alone_;
   std::map<std::string, Migration> followed_;
   bool fresh_ = false;  // `drain_` is newer than any of those.
   Instant heard_at_ = Clock::now();
@@ -188,8 +191,8 @@ void announce(const Migration& status) {
 }
 
 api::Drain follow(const Client& client, const AgentClient& source, const api::DrainOrder& order,
-                  api::Drain drain, std::optional<Instant> deadline) {
-  return DrainWatch(client, source, order, std::move(drain), deadline).run();
+                  api::Drain drain, std::optional<Instant> deadline, bool alone) {
+  return DrainWatch(client, source, order, std::move(drain), deadline, alone).run();
 }
 
 api::Drain await_last_leg(const AgentClient& source, api::Drain drain,

@@ -22,9 +22,9 @@ api::Migration cancel_and_follow(const Client& client, const api::Migration& las
 void announce(const api::Migration& status);
 
 // Follows each leg, until no other can start or nobody can tell. Under a deadline it keeps saying
-// which VMs will be in time.
+// which VMs will be in time. It shows progress only if it is `alone` at the terminal.
 api::Drain follow(const Client& client, const AgentClient& source, const api::DrainOrder& order,
-                  api::Drain drain, std::optional<Instant> deadline);
+                  api::Drain drain, std::optional<Instant> deadline, bool alone);
 // Without a word. It gives the last status that the agent gave.
 api::Drain await_last_leg(const AgentClient& source, api::Drain drain,
                           const std::function<bool()>& given_up);

@@ -95,7 +95,8 @@ bool may_be_called_off(const api::DrainOrder& order) {
   return order.deadline_ms() == 0 && !order.to_disk() && !order.options().dry_run();
 }
 
-DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const SiteView& site) {
+DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const SiteView& site,
+ const GrowthRates& growth) {
   VmNames movable = names_in(all);
   for (const std::string& vm : order.held()) movable.erase(vm);
   if (order.to_disk() && (only_saves(order) || movable.empty())) return {};
@@ -121,7 +122,7 @@ DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const
     plan.legs = place_what_fits(rest, order.priorities(), site, /*rest_is_safe=*/order.to_disk());
   }
   const bool has_choice = std::ranges::count_if(site.open_to(rest), takes_vms) > 1;
-  if (hurried && !dry_run) plan.legs = cut_into_waves(plan.legs, rest, order.priorities());
+  if (hurried && !dry_run) plan.legs = cut_into_waves(plan.legs, rest, order, growth);
   for (Leg& leg : plan.legs) {
     leg.options = order.options();
     if (!hurried) continue;

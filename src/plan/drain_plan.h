@@ -3,6 +3,7 @@
 // Where the VMs of a drain go, in which groups and in which order. No other file reads two of an
 // order's flags together. This does no I/O.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -40,8 +41,12 @@ bool goes_by_priority(const api::DrainOrder& order);
 // Whether the registry can stop it, and the VMs are then safe where they are.
 bool may_be_called_off(const api::DrainOrder& order);
 
+// By VM: how many bytes a second it adds to its footprint, by writing pages that it shares.
+using GrowthRates = std::map<std::string, double>;
+
 // `rest` is the survey of the VMs that have no leg yet.
-DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& rest, const SiteView& site);
+DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& rest, const SiteView& site,
+                     const GrowthRates& growth = {});
 
 // The VMs that go to the disk now. It is the last choice, so it waits for the `moves_over`, unless
 // a deadline would pass meanwhile. `status` is as of `elapsed` after the order. VMs that are still

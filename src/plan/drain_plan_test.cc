@@ -2,8 +2,10 @@
 
 #include "base/testing.h"
 #include "plan/fate.h"
+#include "plan/leg_ids.h"
 #include "plan/testing.h"
 #include "plan/waves.h"
+#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {
@@ -38,6 +40,39 @@ TEST_F(DrainPlanTest, TheDiskAloneTakesAllAndBesideANeighbourOnlyTheRest) {
   EXPECT_LT(legs({host_with("b", 500)}).at(0).vms.size(), 6);
   order_.add_held("web-2");
   EXPECT_THAT(legs({host_with("b", 0)}).at(0).vms, testing::Not(testing::Contains("web-2")));
+}
+
+TEST_F(DrainPlanTest, BesideTheDiskANeighbourKeepsRoomToGrowAndFamiliesStayWhole) {
+  order_.set_to_disk(true);
+  order_.set_split(true);
+  EXPECT_EQ(legs({growing_host("b", 440, 2000)}).at(0).vms.size(), 4);
+  EXPECT_EQ(legs({growing_host("b", 490, 2000)}).at(0).vms.size(), 3);
+  group_ = family_of("web", 6, 100, 10, 50);
+  EXPECT_THAT(legs({host_with("b", 500)}), IsEmpty());
+}
+
+TEST_F(DrainPlanTest, ASparingOrderSplitsOnlyIfItMust) {
+  const std::vector cramped = {growing_host("b", 340, 900), growing_host("c", 340, 900)};
+  order_.set_split(true);
+  EXPECT_EQ(legs(cramped).size(), 2);
+  order_.set_sparing(true);
+  EXPECT_EQ(legs(cramped).size(), 1);
+  EXPECT_EQ(legs({host_with("b", 500), host_with("c", 500)}).size(), 2);
+}
+
+TEST_F(DrainPlanTest, AVmThatGrowsWhileItWaitsGoesFirst) {
+  order_.set_deadline_ms(10'000);
+  const SiteView site("a", {host_with("b", 0)});
+  EXPECT_EQ(plan_drain(order_, group_, site, {{"web-4", 1e4}}).legs.at(0).vms.front(), "web-4");
+}
+
+TEST(LegIds, FollowFromTheOrdersAndLeadBackToIt) {
+  const std::string order = "m-ffffffffff01";
+  EXPECT_EQ(leg_id(order, 0), order);
+  for (const uint32_t number : {0, 1, 2, 999, 65535})
+    EXPECT_EQ(leg_number(order, leg_id(order, number)), number);
+  for (const char* const other : {"m-ffffffffff02", "m-ffffffffff01.1", "", "m-"})
+    EXPECT_EQ(leg_number(order, other), std::nullopt) << other;
 }
 
 TEST_F(DrainPlanTest, TheDiskWaitsForTheMovesUnlessADeadlineWouldPass) {
@@ -100,6 +135,26 @@ Migration leg(Migration::State state, const Names& vms, const Names& committed =
   status.mutable_vms()->Assign(vms.begin(), vms.end());
   status.mutable_committed_vms()->Assign(committed.begin(), committed.end());
   return status;
+}
+
+TEST(Fates, TheListsFollowFromTheEvidenceAndTheState) {
+  Migration status = leg(Migration::COMMITTED, {"home", "moved", "lost", "kept", "revived"});
+  GroupEvidence all(status);
+  all["moved"] = {.committed = true};
+  all["lost"] = {.committed = true, .lacking = true};
+  all["kept"] = {.committed = true, .lacking = true, .quarantined = true};
+  all["revived"] = {.lacking = true, .resolved = true};
+  all.write_to(status);
+  EXPECT_THAT(status.committed_vms(), ElementsAre("moved", "lost", "kept"));
+  EXPECT_THAT(status.missing_vms(), ElementsAre("lost"));
+  EXPECT_THAT(status.quarantined_vms(), ElementsAre("kept"));
+  EXPECT_THAT(status.resolved_vms(), ElementsAre("revived"));
+  EXPECT_THAT(with_only_arrived(status).committed_vms(), ElementsAre("moved"));
+
+  status.set_state(Migration::UNCONFIRMED);
+  all.write_to(status);
+  EXPECT_THAT(status.committed_vms(), ElementsAre("moved", "kept"));
+  EXPECT_THAT(status.missing_vms(), IsEmpty());
 }
 
 TEST(Fates, ADrainFaresLikeTheWorstLegThatHasTheLastWordOnAVm) {

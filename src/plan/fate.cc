@@ -6,6 +6,7 @@
 #include <set>
 
 #include "registry/records/entries.h"
+#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {
@@ -13,10 +14,23 @@ namespace {
 using api::Drain;
 using api::Migration;
 
-Drain::Fate fate_of_uncommitted(Migration::State state) {
-  if (is_final(state)) return Drain::AT_HOME;
-  const bool unheard = state == Migration::UNCONFIRMED || state == Migration::UNKNOWN;
-  return unheard ? Drain::UNKNOWN : Drain::MOVING;
+Drain::Fate as_shown(Fate fate) {
+  switch (fate) {
+    case Fate::kAtHome:
+      return Drain::AT_HOME;
+    case Fate::kMoving:
+      return Drain::MOVING;
+    case Fate::kMoved:
+      return Drain::MOVED;
+    case Fate::kQuarantined:
+      return Drain::QUARANTINED;
+    case Fate::kLost:
+      return Drain::LOST;
+    case Fate::kResolved:  // The migration does not know whether its copy was revived or discarded.
+    case Fate::kUnknown:
+      break;
+  }
+  return Drain::UNKNOWN;
 }
 
 // An abort or a refusal is made good if later legs have all the VMs that it left behind.
@@ -70,12 +84,8 @@ void add_sizes(Migration& sum, const Migration& leg) {
 Fates fates_of(std::span<const Migration> legs) {
   Fates fates;
   for (const Migration& leg : legs) {
-    for (const std::string& vm : leg.vms()) fates[vm] = fate_of_uncommitted(leg.state());
-    for (const std::string& vm : leg.committed_vms()) fates[vm] = Drain::MOVED;
-    // Its copy here was revived or discarded, and the migration does not know which.
-    for (const std::string& vm : leg.resolved_vms()) fates[vm] = Drain::UNKNOWN;
-    for (const std::string& vm : leg.missing_vms()) fates[vm] = Drain::LOST;
-    for (const std::string& vm : leg.quarantined_vms()) fates[vm] = Drain::QUARANTINED;
+    for (const auto& [vm, evidence] : GroupEvidence(leg))
+      fates[vm] = as_shown(fate_of(evidence, leg.state()));
   }
   return fates;
 }
@@ -144,6 +154,19 @@ Migration sum_up(const Drain& drain, const std::string& source, Migration::State
   if (rest == Migration::UNKNOWN)
     last.set_reason(fmt::format("these VMs had yet to leave when {} was last heard from", source));
   return sum_up(legs);
+}
+
+Drain in_sequence(Drain earlier, Drain later) {
+  const Fates again = fates_of(later);
+  for (const std::string& vm : earlier.vms_in_time()) {
+    if (!again.contains(vm)) later.add_vms_in_time(vm);
+  }
+  for (const std::string& vm : earlier.vms_late()) {
+    if (!again.contains(vm)) later.add_vms_late(vm);
+  }
+  earlier.mutable_legs()->MergeFrom(later.legs());
+  later.mutable_legs()->Swap(earlier.mutable_legs());
+  return later;
 }
 
 }  // namespace caravan

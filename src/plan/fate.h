@@ -1,7 +1,7 @@
 #pragma once
 
-// What has become of each VM of a migration or a drain, and what follows from that for the whole.
-// This does no I/O.
+// What has become of each VM of a drain, and what follows from that for the whole. Each leg's part
+// is judged by registry/records/evidence.h. This does no I/O.
 
 #include <map>
 #include <span>
@@ -28,5 +28,8 @@ api::Migration sum_up(std::span<const api::Migration> legs);
 // state `rest`.
 api::Migration sum_up(const api::Drain& drain, const std::string& source,
                       api::Migration::State rest = api::Migration::UNKNOWN);
+
+// Two orders as one, of which the `later` was for the VMs that the `earlier` had left.
+api::Drain in_sequence(api::Drain earlier, api::Drain later);
 
 }  // namespace caravan

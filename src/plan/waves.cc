@@ -22,6 +22,8 @@ constexpr double kUsefulShareOfLink = 0.85;
 constexpr Duration kWaveOverhead = 400ms;
 constexpr int kRoundTripsOfAWave = 10;
 constexpr Duration kCommitTime = 300ms;
+// Its process, its handover and its audit, which among small VMs outweigh the bytes.
+constexpr Duration kTimeOfAVm = 2ms;
 
 int64_t priority_of(const std::string& vm, const Priorities& priorities) {
   const auto found = priorities.find(vm);
@@ -43,21 +45,49 @@ uint64_t shared_bytes(const api::Census& group, const api::Host& host = {}) {
   return need_bytes(group, host) - pages * kPageBytes;
 }
 
-// The sets that need the fewest bytes for each VM come first, since they save the most VMs.
-std::vector<api::Census> cheapest_first(const api::Census& group, Kinship kinship) {
-  std::vector<api::Census> sets;
-  for (const GuestNumbers& kin : kin_of(group, kinship)) sets.push_back(part_of(group, kin));
-  std::ranges::stable_sort(sets, {}, [](const api::Census& set) {
-    return need_bytes(set, api::Host()) / set.guests_size();
-  });
-  return sets;
-}
+// What VMs cost the link for each one that is saved. The cheapest first save the most, but a busy
+// one grows while it waits. So a VM counts for more by what it would add until the deadline.
+class Prices {
+ public:
+  Prices() = default;
+  Prices(const GrowthRates& growth, Duration time) : growth_(growth), seconds_(to_seconds(time)) {}
 
-void append(Leg& leg, api::Census set) {
-  auto& guests = *set.mutable_guests();
-  std::ranges::stable_sort(guests, {}, &api::Census::Guest::private_pages);
-  for (const auto& guest : guests) leg.vms.push_back(guest.name());
-}
+  // The sets of VMs that share frames.
+  std::vector<api::Census> cheapest_first(const api::Census& group) const {
+    std::multimap<double, api::Census> by_price;
+    for (const GuestNumbers& kin : kin_of(group, Kinship::kTemplate)) {
+      api::Census set = part_of(group, kin);
+      double growth = 0;
+      for (const auto& guest : set.guests()) growth += growth_of(guest);
+      const double price = of(need_bytes(set, api::Host()), growth) / set.guests_size();
+      by_price.emplace(price, std::move(set));
+    }
+    const auto sets = by_price | std::views::values;
+    return {sets.begin(), sets.end()};
+  }
+
+  void append(Leg& leg, const api::Census& set) const {
+    std::multimap<double, std::string> by_price;
+    for (const auto& guest : set.guests())
+      by_price.emplace(of(guest.private_pages() * kPageBytes, growth_of(guest)), guest.name());
+    std::ranges::copy(by_price | std::views::values, std::back_inserter(leg.vms));
+  }
+
+ private:
+  static double of(uint64_t bytes, double growth) {
+    const auto now = static_cast<double>(bytes);
+    return now * now / (now + growth + 1);
+  }
+
+  double growth_of(const api::Census::Guest& guest) const {
+    const auto rate = growth_.find(guest.name());
+    const auto most = static_cast<double>((guest.pages() - guest.private_pages()) * kPageBytes);
+    return rate == growth_.end() ? 0 : std::min(rate->second * seconds_, most);
+  }
+
+  GrowthRates growth_;
+  double seconds_ = 0;
+};
 
 // Each VM counts for as much as the most important of its family.
 Priorities by_family(const api::Census& group, const Priorities& priorities) {
@@ -92,7 +122,7 @@ Lots families_of(const api::Census& group) {
 
 Lots singly(const api::Census& group, const Lots& families) {
   Leg line;
-  for (const VmNames& family : families) append(line, part_of(group, family));
+  for (const VmNames& family : families) Prices().append(line, part_of(group, family));
   Lots lots;
   for (const std::string& vm : line.vms) lots.push_back({vm});
   return lots;
@@ -155,7 +185,7 @@ std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& pri
   Handout handout(group, site, rest_is_safe);
   const auto levels = by_priority(group, rest_is_safe ? by_family(group, priorities) : priorities);
   for (const VmNames& level : levels | std::views::values) {
-    for (const api::Census& set : cheapest_first(part_of(group, level), Kinship::kTemplate)) {
+    for (const api::Census& set : Prices().cheapest_first(part_of(group, level))) {
       if (handout.give({names_in(set)}).empty()) continue;
       const Lots left = handout.give(families_of(set));
       if (!rest_is_safe) handout.give(singly(set, left));
@@ -165,22 +195,23 @@ std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& pri
 }
 
 std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,
-                                const Priorities& priorities) {
+                                const api::DrainOrder& order, const GrowthRates& growth) {
+  const Prices prices(growth, order.deadline_ms() * 1ms);
   const uint64_t most_shared = need_bytes(group, api::Host()) / kMostWavesOfAPriority;
   std::vector<Leg> waves;
-  for (const VmNames& level : by_priority(group, priorities) | std::views::values) {
+  for (const VmNames& level : by_priority(group, order.priorities()) | std::views::values) {
     for (const Leg& leg : legs) {
       VmNames vms(leg.vms.begin(), leg.vms.end());
       std::erase_if(vms, [&](const std::string& vm) { return !level.contains(vm); });
       std::optional<uint64_t> shared;  // By the wave that is being filled.
-      for (api::Census& set : cheapest_first(part_of(group, vms), Kinship::kTemplate)) {
+      for (const api::Census& set : prices.cheapest_first(part_of(group, vms))) {
         if (!shared || *shared + shared_bytes(set) > most_shared) {
           waves.push_back({.host = leg.host, .tight = leg.tight, .only_choice = leg.only_choice});
           shared = 0;
         }
         *shared += shared_bytes(set);
         waves.back().need_bytes += need_bytes(set, api::Host());
-        append(waves.back(), std::move(set));
+        prices.append(waves.back(), set);
       }
     }
   }
@@ -214,7 +245,7 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
 }
 
 VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
-                const std::map<std::string, double>& growth) {
+                const GrowthRates& growth) {
   VmNames vms;
   double left_s = to_seconds(time);
   for (const WaveLoad& wave : waves) {
@@ -227,6 +258,7 @@ VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
     send(wave.shared_bytes);
     for (const auto& [vm, bytes] : wave.vms) {
       send(bytes);
+      left_s -= to_seconds(kTimeOfAVm);
       if (const auto rate = growth.find(vm); rate != growth.end())
         send(static_cast<uint64_t>(rate->second *
                                    std::min(to_seconds(time) - left_s, to_seconds(time))));

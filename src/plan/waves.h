@@ -22,7 +22,7 @@ std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& pri
 
 // The same VMs to the same hosts. A wave has VMs of one priority, and the highest go first.
 std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,
-                                const Priorities& priorities);
+                                const api::DrainOrder& order, const GrowthRates& growth);
 
 // What is left to send of a wave. Its shared frames go first, and then one VM after another.
 struct WaveLoad {
@@ -41,6 +41,6 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
 // Those that will have committed within `time`, with some slack.
 // A VM grows while it waits for its turn, by so many bytes a second.
 VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
-                const std::map<std::string, double>& growth = {});
+                const GrowthRates& growth = {});
 
 }  // namespace caravan

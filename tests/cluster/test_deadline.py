@@ -1,7 +1,8 @@
 """A drain with a deadline moves the most important VMs first, and says which will be in time."""
 
-from harness import ABORTED, BAD_INPUT, apply_herd, wait_until
+from harness import ABORTED, BAD_INPUT, UNSETTLED, apply_herd, wait_until
 from test_placement import add
+from test_reports import in_background
 
 
 def apply_ranked_herd(cluster):
@@ -93,3 +94,33 @@ def test_a_vm_that_needs_its_command_holds_up_no_other(cluster):
     cluster.begin("drain", "a", "--deadline", "1h", "--bandwidth", "4mbit")
     wait_until(lambda: cluster.vms()["web-2"]["host"] == "b", "the last wave")
     assert cluster.vms()["web-1"]["host"] == "a"
+
+
+def lift_limits(cluster):
+    for leg in cluster.cli("migration", "list"):
+        if leg["state"] == "copying":
+            cluster.cli.run("migration", "set", leg["id"], "--bandwidth", "unlimited", expect=None)
+
+
+def test_a_deadline_outlives_its_agent(cluster):
+    a, _ = cluster.add_hosts("a", "b")
+    names = apply_ranked_herd(cluster)
+    it, result = in_background(cluster, "drain", "a", "--deadline", "1h", "--bandwidth", "1mbit")
+    (first,) = wait_until(lambda: cluster.cli("migration", "list"), "its first wave")
+    cluster.wait_for_migration(first["id"], lambda leg: leg["state"] == "copying")
+    a.kill_agent()
+    a.start()
+    wait_until(lambda: lift_limits(cluster) or it.poll() is not None, "the command to end")
+    code, done = result()
+    assert code == 0 and done["source_empty"] and done["vms_in_time"] == names
+
+
+def test_no_vm_is_called_in_time_that_its_dead_source_still_had(cluster):
+    a, _ = cluster.add_hosts("a", "b")
+    apply_ranked_herd(cluster)
+    flags = ("--deadline", "1h", "--bandwidth", "1mbit", "--resume-within", "0")
+    with cluster.cli.daemon(cluster.directory / "it", "drain", "a", *flags) as it:
+        it.wait_for_log("All VMs will be in time")
+        a.kill()
+        wait_until(lambda: not it.running(), "the command to end")
+        assert it.exit_code() == UNSETTLED and "None of the VMs" in it.log()

@@ -3,6 +3,8 @@ several hosts at once."""
 
 import pytest
 from harness import ABORTED, REFUSED, BAD_INPUT, apply_herd, wait_until
+from harness.clients import GuestClient
+from harness.gate import Gate, host_call
 from harness.intruder import api_channel
 from test_every_call import begin
 from test_placement import add, apply_two_families
@@ -100,3 +102,49 @@ def test_a_cordon_says_what_is_on_its_way(cluster, herd):
     assert id in said.stderr and "migration cancel" in said.stderr
     assert cluster.cli("host", "cordon", "b")["inbound_migrations"] == [id]
     cluster.cli("migration", "cancel", id)
+
+
+def test_the_json_of_a_drain_has_one_shape(cluster):
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=2, writes_per_s=0)
+    shapes = []
+    for source, *flags in ("a", "--to", "b"), ("b",), ("a", "--split"), ("b", "--to-disk"):
+        shapes.append(set(cluster.cli("drain", source, *flags)))
+        cluster.cli("host", "uncordon", source)
+    assert all(shape == shapes[0] for shape in shapes) and "groups" in shapes[0]
+
+
+def test_several_hosts_that_go_to_disk_move_nothing(cluster, fleet):
+    fleet.add_site("oslo", full=2, spares=1, memory="16MiB")
+    done = cluster.cli("drain", "oslo0", "oslo1", "--to-disk")
+    assert done["empty_hosts"] == ["oslo0", "oslo1"]
+    assert cluster.placement() == {("oslo0", "saved"), ("oslo1", "saved")}
+
+
+def test_a_vm_whose_commit_has_won_is_shown_where_it_answers(cluster):
+    with Gate(cluster) as gate:
+        cluster.add_host("a")
+        cluster.add_host("b", flags=("--etcd", gate.url))
+        (name,) = apply_herd(cluster, count=1, writes_per_s=0)
+        address = cluster.vms()[name]["address"]
+        gate.close_at(host_call("list_arrivals"))
+        id = cluster.begin("drain", "a", "--to", "b")
+        gate.wait_until_closed()
+        vm = cluster.cli("vm", "show", name)
+        assert vm["address"] == address and GuestClient(address)("PING")
+        gate.open()
+        cluster.outcome(id)
+
+
+def test_an_order_whose_agent_restarts_says_so(cluster, tmp_path):
+    a, _ = cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=2, writes_per_s=0)
+    with cluster.cli.daemon(tmp_path / "it", "drain", "a", "--bandwidth", "1mbit") as it:
+        (leg,) = wait_until(lambda: cluster.cli("migration", "list"), "its leg")
+        cluster.wait_for_migration(leg["id"], lambda leg: leg["state"] == "copying")
+        a.kill_agent()
+        a.start()
+        wait_until(lambda: not it.running(), "the command to end")
+        assert it.exit_code() == ABORTED, it.log()
+    wait_until(lambda: cluster.placement() == {("a", "running")}, "the VMs to be at home")
+    assert len(cluster.cli("migration", "list")) == 1

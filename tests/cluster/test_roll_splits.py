@@ -1,7 +1,7 @@
 """A roll splits a host whose VMs fit on no one neighbour, and puts them together again."""
 
 import pytest
-from harness import FAILED, wait_until
+from harness import FAILED, UNSETTLED, wait_until
 
 OVER_HALF_FULL = {"spares": 0, "memory": "5MiB", "vms": 6}
 
@@ -86,3 +86,44 @@ def test_a_host_whose_neighbour_is_dead_is_saved_after_its_retries(cluster, flee
     cluster.cli("fleet", "roll", "--to-disk", *limits, expect=FAILED)
     assert fleet.steps() == {"oslo0": "done", "oslo1": "done", "oslo2": "failed"}
     assert {("oslo0", "running"), ("oslo1", "running")} < cluster.placement()
+
+
+def test_a_pair_saves_only_what_does_not_fit_next_door(cluster, fleet):
+    fleet.add_site("oslo", full=2, **OVER_HALF_FULL)
+    cluster.cli("vm", "label", "oslo0-5", "oslo1-5", "priority=1")
+    before, frames = {name: vm["host"] for name, vm in cluster.vms().items()}, frames_used(cluster)
+    plan = cluster.cli("fleet", "roll", "--to-disk", "--dry-run")
+    assert plan["hosts_serviced"] == 2 and plan["not_refilled"] == []
+    hook = fleet.hold("oslo0")
+    fleet.roll("--to-disk", "--retries", 0)
+    wait_until(lambda: "oslo0" in fleet.hooked(), "its hook")
+    own = {name: vm for name, vm in cluster.vms().items() if before[name] == "oslo0"}
+    places = {(vm["host"], vm["state"]) for vm in own.values()}
+    assert places == {("oslo0", "saved"), ("oslo1", "running")}
+    assert own["oslo0-5"]["host"] == "oslo1"
+    hook.unlink()
+    fleet.wait_for("done")
+    assert {name: vm["host"] for name, vm in cluster.vms().items()} == before
+    assert frames_used(cluster) <= 1.02 * frames
+
+
+def ended_with_a_refusal(cluster):
+    legs = cluster.cli("migration", "list")
+    return any(leg["state"] == "refused" for leg in legs) and legs
+
+
+def test_a_split_that_is_cancelled_while_its_agent_stands_still_goes_no_further(cluster, fleet):
+    fleet.add_site("oslo", full=3, **OVER_HALF_FULL)
+    runner = fleet.roll("--bandwidth", "1mbit", "--resume-within", "5m")
+    first = fleet.wait_for_drain()
+    cluster.cli("migration", "pause", first["id"])
+    source = cluster.hosts[first["source"]]
+    runner.kill()
+    source.freeze_agent()
+    cluster.cli("fleet", "cancel", expect=UNSETTLED)
+    source.thaw()
+    wait_until(lambda: source.show()["state"] == "ready", "the source")
+    cluster.cli.run("migration", "resume", first["id"], expect=None)
+    cluster.outcome(first["id"])
+    legs = wait_until(lambda: ended_with_a_refusal(cluster), "the order to end")
+    assert [leg["id"] for leg in legs if leg["state"] != "refused"] == [first["id"]]

@@ -148,6 +148,7 @@ TEST_P(DrawnOrders, EmptyTheHost) {
       (*order.mutable_priorities())[vm] = dice.between(0, 2);
   }
   order.set_split(dice.chance(0.5));
+  order.set_sparing(GetParam() % 3 == 0);
   if (dice.chance(0.5)) order.set_deadline_ms(dice.between(1, 2000));
   order.mutable_options()->set_commit_each(dice.chance(0.3));
   order.mutable_options()->set_bandwidth_bits_per_s(8'000'000);
@@ -169,6 +170,56 @@ TEST_P(DrawnOrders, EmptyTheHost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnOrders, testing::Range(1, 61));
+
+// Two hosts of ten get notice at about the same time, and know nothing of each other. All are over
+// half full, and a host that is taking VMs loses its agent for a long time.
+class Notices : public testing::TestWithParam<int> {};
+
+TEST_P(Notices, StrandNoVm) {
+  World world(GetParam(), {.on_violation = [](const std::string& what) { ADD_FAILURE() << what; }});
+  Dice& dice = world.dice;
+  constexpr uint32_t kCap = 400;
+  constexpr uint32_t kRoom = kCap * 44 / 100;
+  std::map<Machine*, api::DrainOrder> orders;
+  const Image image{"web", 32, dice.bits()};
+  for (int i = 0; i < 10; ++i) {
+    Machine& host = world.add_machine(kCap);
+    if (i >= 2) {
+      fill(host, kRoom);
+      continue;
+    }
+    ASSERT_TRUE(create_template(host, image).ok());
+    api::DrainOrder& order = orders[&host];
+    order.set_deadline_ms(30'000);
+    order.mutable_options()->set_bandwidth_bits_per_s(8'000'000);
+    const WorkloadSpec spec{.set = host.name(), .private_fraction = 0.75, .writes_per_s = 5};
+    for (const Names vms = create_set(host, image, spec, 8).value(); const std::string& vm : vms)
+      (*order.mutable_priorities())[vm] = dice.between(0, 2);
+  }
+  std::vector<Machine*> sources = {&world.machines[0], &world.machines[1]};
+  for (Machine* const source : sources) {
+    orders[source].set_id(order_drain(*source, orders[source], kRoom).value().id());
+    world.scheduler.sleep(dice.scale(10us, 20ms));
+  }
+  world.scheduler.sleep(dice.scale(10ms, 600ms));
+  Machine& failing = *world.oracle.moves().back().destination;
+  if (!orders.contains(&failing)) failing.kill_agent();
+  world.scheduler.sleep(29s);
+
+  for (Machine* const source : sources) {
+    const api::Drain drain = source->agent().drains().status(orders[source].id()).value();
+    // One whose commit the dead agent had won may be on either host.
+    EXPECT_THAT(drain.fates(), Each(Pair(testing::_, testing::AnyOf(api::Drain::MOVED,
+                                                                    api::Drain::QUARANTINED))))
+        << drain.DebugString();
+    EXPECT_THAT(source->copies([](const Copy& c) { return c.alive() && c.is(Standing::kResident); }),
+                testing::IsEmpty());
+  }
+  for (const Move& move : world.oracle.moves())
+    EXPECT_TRUE(!orders.contains(move.destination) || move.committed.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Notices, testing::Range(1, 101));
 
 }  // namespace
 }  // namespace caravan::sim

@@ -18,6 +18,7 @@ using Refusal = SiteView::Refusal;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kCommitPatience = 1s;
+constexpr Duration kWordPatience = 3s;
 
 // One that is suspended has no guests to show until it has been admitted.
 bool is_unanswered(const Migration& leg) {
@@ -154,7 +155,9 @@ void Drain::open_host() {
 
 void Drain::follow(Started& started) {
   if (started.over) return;
+  const int confirmed = started.last.committed_vms_size();
   const Migration& leg = started.last = started.outbound->status();
+  if (leg.committed_vms_size() != confirmed) started.committing_since.reset();
   started.over = is_final(leg) || awaits_operator(leg);
   if (punctuality_) punctuality_->follow(leg, host_.lock.now());
   if (leg.state() == Migration::REFUSED || (started.over && started.outbound->found_it_crowded())) {
@@ -167,13 +170,27 @@ void Drain::follow(Started& started) {
       site_->note_room(started.leg.host, leg.destination_free_bytes());
     site_->note_arrival(started.leg.host, part_of(group_, vms_of(leg)));
   }
-  if (leg.state() == Migration::ABORTED) return note_abort(started);
+  if (leg.state() == Migration::ABORTED || (punctuality_ && awaits_operator(leg)))
+    return note_abort(started);
   if (leg.state() != Migration::COMMITTING && leg.state() != Migration::UNCONFIRMED)
     return started.committing_since.reset();
   if (!started.committing_since) started.committing_since = host_.lock.now();
-  if (due_.empty() || host_.lock.now() - *started.committing_since < kCommitPatience ||
-      std::exchange(started.overtaken, true))
-    return;
+  if (host_.lock.now() - *started.committing_since >= kCommitPatience) note_slow_commit(started);
+}
+
+// A destination that dies between its list and its word holds all later VMs of the leg. A cancel
+// frees those, and the word still lifts the quarantine of the others.
+void Drain::note_slow_commit(Started& started) {
+  const Migration& leg = started.last;
+  const auto is_held = [](const auto& guest) { return guest.phase() < Migration::Guest::KEPT; };
+  if (punctuality_ && leg.state() == Migration::UNCONFIRMED &&
+      host_.lock.now() - *started.committing_since >= kWordPatience &&
+      std::ranges::any_of(leg.guests(), is_held)) {
+    migrations_.cancel(leg.id(), "its commit is unconfirmed, and the other VMs have a deadline")
+        .IgnoreError();
+    started.committing_since.reset();
+  }
+  if (due_.empty() || std::exchange(started.overtaken, true)) return;
   site_->note_refusal(started.leg.host, Refusal::kSilent, part_of(group_, vms_of(leg)),
                       fmt::format("it has not confirmed migration {}", leg.id()));
   must_plan_ = true;
@@ -221,6 +238,7 @@ void Drain::note_refusal(const Started& started) {
 }
 
 // Another neighbour is tried only if the failure may be this one's, and nothing needs an operator.
+// A deadline leaves no time for one, so the VMs that are sound go on.
 void Drain::note_abort(const Started& started) {
   const Migration& leg = started.last;
   const auto is_sound = [&](const auto& vm) {
@@ -228,8 +246,9 @@ void Drain::note_abort(const Started& started) {
     return vm.second == api::Drain::MOVED ||
            (vm.second == api::Drain::AT_HOME && host_.owned(vm.first).ok());
   };
-  if (order_.options().dry_run() || !leg.mismatches().empty() ||
-      !std::ranges::all_of(fates_of({&leg, 1}), is_sound))
+  const bool harmless =
+      leg.mismatches().empty() && std::ranges::all_of(fates_of({&leg, 1}), is_sound);
+  if (order_.options().dry_run() || (!harmless && !punctuality_))
     return stop(fmt::format("migration {} has aborted: {}", leg.id(), leg.reason()));
   if (leg.destination_free_bytes() > 0 && !order_.no_cordon()) {
     const Result<HostEntry> self = host_.registry.host(host_.name());
@@ -242,7 +261,9 @@ void Drain::note_abort(const Started& started) {
 
 void Drain::take_back(const Migration& leg) {
   for (const auto& [vm, fate] : fates_of({&leg, 1})) {
-    if (fate == api::Drain::AT_HOME) waiting_.insert(vm);
+    const Locked locked(host_.lock);
+    if (fate == api::Drain::AT_HOME || (fate == api::Drain::UNKNOWN && host_.idle(vm).ok()))
+      waiting_.insert(vm);
   }
   must_plan_ = true;
 }
@@ -259,11 +280,13 @@ bool Drain::may_start() const {
 
 void Drain::plan() {
   const api::Census rest = part_of(group_, waiting_);
-  DrainPlan plan = plan_drain(order_, rest, *site_);
+  if (punctuality_) punctuality_->observe(host_);
+  const GrowthRates growth = punctuality_ ? punctuality_->growth() : GrowthRates();
+  DrainPlan plan = plan_drain(order_, rest, *site_, growth);
   patient_ = plan.legs.empty() && !second_round_ && site_->pardon_silent();
   if (patient_) {
     second_round_ = true;
-    plan = plan_drain(order_, rest, *site_);
+    plan = plan_drain(order_, rest, *site_, growth);
   }
   due_.assign(plan.legs.begin(), plan.legs.end());
   if (waiting_.empty()) due_.clear();

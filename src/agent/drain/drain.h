@@ -39,6 +39,7 @@ class Drain {
   void open_host();
 
   void follow(Started& started);
+  void note_slow_commit(Started& started);
   void note_refusal(const Started& started);
   void note_abort(const Started& started);
   void take_back(const api::Migration& leg);

@@ -23,7 +23,7 @@ class Legs {
     api::Migration last;
     bool answered = false;
     bool over = false;
-    std::optional<Instant> committing_since;
+    std::optional<Instant> committing_since;  // Without another VM confirmed.
     bool overtaken = false;  // Its commit drags on, so the next leg does not wait for it.
   };
 

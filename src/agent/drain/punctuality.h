@@ -25,6 +25,7 @@ class Punctuality {
   void expect(const std::vector<Leg>& waves, const SiteView& site);
   // Notes how the VMs grow. Call it without the lock.
   void observe(Host& host);
+  const GrowthRates& growth() const { return growth_bytes_per_s_; }
   void follow(const api::Migration& leg, Instant now);
   // Fills in `vms_in_time` and `vms_late`.
   void judge(const std::vector<Leg>& admitted, Instant now, bool moves_over, api::Drain& status);
@@ -39,7 +40,7 @@ class Punctuality {
   std::vector<WaveLoad> expected_;
   std::map<std::string, uint64_t> first_splits_;  // By VM, like the next two.
   std::map<std::string, uint64_t> grown_bytes_;
-  std::map<std::string, double> growth_bytes_per_s_;
+  GrowthRates growth_bytes_per_s_;
   Instant next_look_{};
   double bytes_per_s_ = 0;
   Duration round_trip_{};

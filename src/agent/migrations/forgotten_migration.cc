@@ -5,13 +5,10 @@
 #include "agent/migrations/settlement.h"
 #include "agent/vms/quarantine.h"
 #include "registry/records/account.h"
+#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {
-
-bool among(const auto& names, const std::string& name) {
-  return std::ranges::count(names, name) > 0;
-}
 
 std::string reason_for(const api::Migration& status) {
   std::string reason = "etcd has forgotten the migration";
@@ -37,12 +34,14 @@ api::Migration ForgottenMigration::report(const Host& host, const records::Migra
                                           const HostRegistry::Located& located,
                                           api::Migration last) const {
   bool open = false;
+  GroupEvidence all(last);
   for (const auto& vm : copies_left_by(host, last.id())) {
-    if (among(last.quarantined_vms(), vm->name()) || among(last.resolved_vms(), vm->name()))
-      continue;
-    if (is_quarantined(*vm)) last.add_quarantined_vms(vm->name());
-    open |= !is_quarantined(*vm);  // Its round has yet to let go of it.
+    Evidence& evidence = all[vm->name()];
+    if (evidence.quarantined || evidence.resolved) continue;
+    evidence.quarantined = is_quarantined(*vm);
+    open |= !evidence.quarantined;  // Its round has yet to let go of it.
   }
+  all.write_to(last);
   const bool settling = open;
 
   Account account;
@@ -51,7 +50,7 @@ api::Migration ForgottenMigration::report(const Host& host, const records::Migra
     const bool later = now != located.vms.end() && now->epoch() > before.epoch();
     const bool stayed =
         stayed_.contains(before.name()) || (later && now->epoch() - before.epoch() >= kRevivalLeap);
-    if (among(last.committed_vms(), before.name()) ||
+    if (all[before.name()].committed ||
         (!stayed && later && now->host() != host.name())) {
       account.confirmed.push_back(before.name());
     } else {

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
-#include "agent/migrations/arrived.h"
 #include "agent/migrations/migration_options.h"
 #include "agent/vms/quarantine.h"
 #include "migration/policy/wave_planner.h"
+#include "registry/records/evidence.h"
 #include "registry/records/validation.h"
 
 namespace caravan {

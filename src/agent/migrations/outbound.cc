@@ -8,6 +8,7 @@
 #include "agent/host/part.h"
 #include "agent/vms/quarantine.h"
 #include "migration/custody.h"
+#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {
@@ -224,14 +225,14 @@ bool Outbound::follow_settlement() {
   const bool no_copies = copies_left_by(host_, id_).empty();
   if (recovered_ && no_copies && is_final(status()) && !owes_word_) settlement_->stop_reading();
   api::Migration now = status();
-  for (const std::string& name : std::exchange(*now.mutable_quarantined_vms(), {})) {
+  GroupEvidence all(now);
+  for (const std::string& name : now.quarantined_vms()) {
     const std::shared_ptr<Vm> vm = host_.hypervisor.find(name);
-    if (vm && holding_of(*vm) == protocol::Holding::kQuarantined) {
-      now.add_quarantined_vms(name);
-    } else if (std::ranges::count(settlement_->discarded(), name) == 0) {
-      now.add_resolved_vms(name);
-    }
+    if (vm && holding_of(*vm) == protocol::Holding::kQuarantined) continue;
+    all[name].quarantined = false;
+    all[name].resolved = std::ranges::count(settlement_->discarded(), name) == 0;
   }
+  all.write_to(now);
   board_.post(std::move(now));
   return is_final(board_.state()) && (!recovered_ || no_copies);
 }

@@ -5,6 +5,7 @@
 #include "agent/vms/quarantine.h"
 #include "migration/custody.h"
 #include "migration/report.h"
+#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {
@@ -28,13 +29,25 @@ bool is_revived_on(Host& host, const records::Vm& before) REQUIRES(host_lock) {
          raw(vm->metadata().epoch) > before.epoch() + 2;
 }
 
+// It has ended before. Only the destination's word makes good a VM that was in quarantine. If that
+// says that it lacks the VM, a copy that has gone unrevived has taken the VM with it.
+void note_resolved_since_end(const MigrationEntry& entry, const Account& account,
+                             GroupEvidence& now) {
+  for (const auto& [vm, then] : GroupEvidence(*entry.ending)) {
+    if (!then.committed) continue;
+    const bool revived = among(entry.record.status().resolved_vms(), vm);
+    const bool unmended = among(account.unconfirmed, vm) || (among(account.at_risk, vm) && revived);
+    now[vm].resolved = then.resolved || (then.quarantined && !now[vm].quarantined && unmended);
+  }
+}
+
 }  // namespace
 
 void leave_unconfirmed(api::Migration& status) {
-  auto& moved = *status.mutable_committed_vms();
-  const auto unheard = [&](const std::string& vm) { return among(status.quarantined_vms(), vm); };
-  moved.erase(std::remove_if(moved.begin(), moved.end(), unheard), moved.end());
+  GroupEvidence all(status);
+  for (auto& [vm, evidence] : all) evidence.committed &= !evidence.quarantined;
   status.set_state(api::Migration::UNCONFIRMED);
+  all.write_to(status);
   status.set_waits_for(api::Migration::REVIVAL);
   status.set_reason(
       fmt::format("{1} has not said whether it runs the VMs, so {0} keeps their copies in "
@@ -68,9 +81,6 @@ Result<Departures> find_departures(Host& host, const MigrationEntry& entry, bool
 
 // No word is awaited for a VM that an operator has dealt with.
 void Departures::apply_to(Account& account, api::Migration& status) const {
-  for (const std::string& vm : revived) {
-    if (std::ranges::count(status.quarantined_vms(), vm) == 0) status.add_resolved_vms(vm);
-  }
   if (deleted.empty()) return;
   for (const std::string& vm : deleted) std::erase(account.unconfirmed, vm);
   const bool all = account.state
@@ -92,19 +102,17 @@ Recovered recover_status(Host& host, const records::Migration& record,
   api::Migration status =
       unheard_end.value_or(entry.ok() && entry->ending ? *entry->ending : record.status());
   std::optional<bool> owes_word;
-  status.clear_missing_vms();
-  status.clear_committed_vms();
-  status.clear_quarantined_vms();
-  status.clear_resolved_vms();
+  GroupEvidence all(status);
+  for (auto& [vm, evidence] : all) evidence = {};
   status.set_in_doubt(protocol::is<Deciding>(commit));
   status.set_reason(reason_of_commit(settlement.rules()).value_or(""));
   status.set_state(protocol::is<Unconfirmed, Settling>(commit)   ? api::Migration::UNCONFIRMED
                    : settlement.holds_copies() && at_end(commit) ? api::Migration::RELEASING
                                                                  : api::Migration::COMMITTING);
   const std::vector<std::shared_ptr<Vm>> copies = copies_left_by(host, status.id());
-  for (const auto& vm : copies) {
-    if (holding_of(*vm) == protocol::Holding::kQuarantined) status.add_quarantined_vms(vm->name());
-  }
+  for (const auto& vm : copies)
+    all[vm->name()].quarantined = holding_of(*vm) == protocol::Holding::kQuarantined;
+  all.write_to(status);
   if (!settlement.holds_copies() && entry.ok()) {
     Account account = entry->account;
     owes_word = account.awaits_source;
@@ -118,25 +126,17 @@ Recovered recover_status(Host& host, const records::Migration& record,
       status.set_reason(settlement.rules().state().facts.trouble->reason);
     if (entry->ending) {
       if (account.state == api::Migration::REFUSED) status.set_reason(entry->ending->reason());
-      // It has ended before. Only the destination's word makes good a VM that was in quarantine.
-      // If that says that it lacks the VM, a copy that has gone unrevived has taken the VM with it.
-      for (const std::string& vm : entry->ending->committed_vms()) {
-        const bool revived = among(entry->record.status().resolved_vms(), vm);
-        if (among(entry->ending->resolved_vms(), vm) ||
-            (among(entry->ending->quarantined_vms(), vm) && !among(status.quarantined_vms(), vm) &&
-             (among(account.unconfirmed, vm) || (among(account.at_risk, vm) && revived))))
-          status.add_resolved_vms(vm);
-      }
+      note_resolved_since_end(*entry, account, all);
     } else {
-      if (!entry->open) *status.mutable_resolved_vms() = entry->record.status().resolved_vms();
+      for (const std::string& vm : entry->record.status().resolved_vms())
+        all[vm].resolved = !entry->open;
+      for (const std::string& vm : departures.revived) all[vm].resolved = true;
       departures.apply_to(account, status);
     }
     // A word that comes after a revival moves nothing, so this host still runs the VM.
-    for (const records::Vm& vm : record.vms()) {
-      if (among(account.confirmed, vm.name()) && !among(status.resolved_vms(), vm.name()) &&
-          is_revived_on(host, vm))
-        status.add_resolved_vms(vm.name());
-    }
+    for (const records::Vm& vm : record.vms())
+      all[vm.name()].resolved |= among(account.confirmed, vm.name()) && is_revived_on(host, vm);
+    all.write_to(status);
     account.apply_to(status);
     std::vector<std::string> lost = account.at_risk;
     std::erase_if(lost, [&](const std::string& vm)
@@ -151,7 +151,7 @@ Recovered recover_status(Host& host, const records::Migration& record,
         std::ssize(copies) == status.quarantined_vms_size())
       leave_unconfirmed(status);
   }
-  if (!is_final(status)) withhold_missing(status);
+  GroupEvidence(status).write_to(status);
   return {status, owes_word};
 }
 

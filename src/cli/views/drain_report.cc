@@ -75,7 +75,7 @@ void add_saves(Report& report, const api::Drain& drain, const Migration& whole) 
     if (save.state() != Migration::COMMITTED) continue;
     for (const std::string& vm : save.vms()) json["saved_vms"].push_back(vm);
   }
-  if (whole.state() == Migration::FITS) json["seconds"] = whole.seconds_left();
+  if (whole.state() == Migration::FITS && !drain.saves().empty()) json["seconds"] = whole.seconds_left();
 }
 
 void add_punctuality(Report& report, const api::Drain& drain, bool dry_run) {
@@ -114,7 +114,7 @@ Report report_drain(const Client& client, const AgentClient& agent, const Wish& 
   }
   (*report.json)["groups"] = as_json(groups);
   report.json->update(as_json(drain.placement()));
-  if (wish.order.to_disk()) add_saves(report, drain, whole);
+  add_saves(report, drain, whole);
   if (wish.order.deadline_ms() > 0) add_punctuality(report, drain, flags.dry_run);
   for (const api::Host& host : given.neighbours) {
     std::vector<Migration> there;

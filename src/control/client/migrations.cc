@@ -14,6 +14,7 @@
 #include "control/client/short_ids.h"
 #include "control/client/sightings.h"
 #include "control/client/unsettled.h"
+#include "registry/records/evidence.h"
 #include "registry/records/keys.h"
 
 namespace caravan {
@@ -49,9 +50,9 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   const bool outdated =
       status.state() == api::Migration::ADMITTING || status.state() == api::Migration::UNCONFIRMED;
   if (outdated && !entry.account.confirmed.empty()) status.set_state(api::Migration::COPYING);
-  for (const std::string& vm : entry.record.status().resolved_vms()) {
-    if (std::ranges::count(status.resolved_vms(), vm) == 0) status.add_resolved_vms(vm);
-  }
+  GroupEvidence all(status);
+  for (const std::string& vm : entry.record.status().resolved_vms()) all[vm].resolved = true;
+  all.write_to(status);
   entry.account.apply_to(status);
   // A host that may still have the only copies must not be switched off on this word.
   const Account& account = entry.account;
@@ -71,7 +72,7 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
     reason += fmt::format("; {} has said that it does not have {}", status.destination(),
                           absl::StrJoin(status.missing_vms(), ", "));
   }
-  withhold_missing(status);
+  GroupEvidence(status).write_to(status);
   status.set_reason(reason);
   return status;
 }
@@ -144,12 +145,10 @@ api::Migration with_quarantine_checked(const Client& client, api::Migration stat
              return each.vm.name() == name && each.owner == Sighting::Owner::kKnowsIt;
            });
   };
-  status.clear_quarantined_vms();
-  for (const std::string& name : names) {
-    *(std::ranges::count(gone, name) == 0 ? status.add_quarantined_vms()
-      : is_alive(name)                    ? status.add_resolved_vms()
-                                          : status.add_missing_vms()) = name;
-  }
+  GroupEvidence all(status);
+  for (const std::string& name : gone)
+    all[name] = {.committed = all[name].committed, .lacking = true, .resolved = is_alive(name)};
+  all.write_to(status);
   return status;
 }
 

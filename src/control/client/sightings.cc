@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "registry/calls/inventory.h"
@@ -41,6 +42,33 @@ Sighting sighting_in(const Result<AgentClient::Vms>& answer, const records::Vm& 
   return sighting;
 }
 
+// A commit has won, but the new owner has yet to take the VM over. So it still answers on its
+// source, unless that has just let go of it.
+void find_addresses(const Client& client, std::vector<Sighting>& sightings) {
+  std::map<std::string, std::map<std::string, api::Vm*>> by_migration;
+  for (Sighting& each : sightings) {
+    api::Vm& vm = each.vm;
+    if (vm.state() == api::Vm::MIGRATING && vm.address().empty())
+      by_migration[vm.migration()][vm.name()] = &vm;
+  }
+  for (auto& [id, vms] : by_migration) {
+    const api::Migration move =
+        client.registry().migration(id).value_or(MigrationEntry()).record.status();
+    for (const std::string& host : {move.source(), move.destination()}) {
+      const auto names = vms | std::views::keys;
+      const Result<AgentClient> agent = vms.empty() ? absl::NotFoundError("") : client.agent(host);
+      if (!agent.ok()) continue;
+      for (const api::Vm& seen :
+           agent->list_vms({names.begin(), names.end()}).value_or(AgentClient::Vms())) {
+        if (seen.address().empty() || !vms.contains(seen.name())) continue;
+        vms.extract(seen.name()).mapped()->set_address(seen.address());
+      }
+    }
+    for (api::Vm* const vm : vms | std::views::values)
+      vm->set_note("its new host has yet to take it over, and its old one does not answer for it");
+  }
+}
+
 // An owner that is silent may have told the registry that it lacks the VM.
 Result<std::vector<Sighting>> ask_owners(const Client& client,
                                          const std::vector<records::Vm>& records) {
@@ -61,6 +89,7 @@ Result<std::vector<Sighting>> ask_owners(const Client& client,
         said.copy().uid() != record.uid())
       sightings.back().vm = lost(record);
   }
+  find_addresses(client, sightings);
   return sightings;
 }
 

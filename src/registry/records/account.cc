@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {
@@ -65,24 +66,19 @@ std::string Account::warning(const std::vector<std::string>& vms) const {
 }
 
 void Account::apply_to(api::Migration& status) const {
-  status.mutable_committed_vms()->Assign(confirmed.begin(), confirmed.end());
-  if (!state) return;
-  status.set_state(*state);
-  const auto quarantined = [&](const std::string& vm) {
-    return among(status.quarantined_vms(), vm) || among(status.resolved_vms(), vm);
-  };
-  const auto resolved = [&](const std::string& vm) { return among(status.resolved_vms(), vm); };
-  if (!unconfirmed.empty() && std::ranges::all_of(unconfirmed, resolved))
-    status.set_state(api::Migration::ABORTED);
-  for (const std::string& vm : at_risk) {
-    if (among(confirmed, vm) && !quarantined(vm) && !among(status.missing_vms(), vm))
-      status.add_missing_vms(vm);
-  }
+  GroupEvidence all(status);
+  for (auto& [vm, evidence] : all) evidence.committed = state == api::Migration::COMMITTED;
+  for (const std::string& vm : confirmed) all[vm].committed = true;
+  if (!state) return all.write_to(status);
+  for (const std::string& vm : at_risk) all[vm].lacking |= among(confirmed, vm);
+  const auto is_resolved = [&](const std::string& vm) { return all[vm].resolved; };
+  const bool decided = !unconfirmed.empty() && std::ranges::all_of(unconfirmed, is_resolved);
+  status.set_state(decided ? api::Migration::ABORTED : *state);
+  all.write_to(status);
   status.set_in_doubt(false);
   status.clear_waits_for();
   if (status.state() == api::Migration::COMMITTED) {
     status.clear_reason();
-    *status.mutable_committed_vms() = status.vms();  // In their order, and not that of rounds.
     // No VM has leave until every page of it has passed the audit.
     status.set_pages_verified(status.unshared_bytes() / kPageBytes);
     vouch_for_figure(status, "pages_verified");
@@ -114,11 +110,7 @@ void vouch_for_figure(api::Migration& status, const std::string& field) {
   remove(*status.mutable_unknown_figures(), field);
 }
 
-void withhold_missing(api::Migration& status) {
-  for (const std::string& name : status.missing_vms())
-    remove(*status.mutable_committed_vms(), name);
-  status.clear_missing_vms();
-}
+void withhold_missing(api::Migration& status) { GroupEvidence(status).write_to(status); }
 
 Account account_of(const Decision& whole, std::span<const Decision> rounds) {
   Account account;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/ids.h"
+#include "registry/records/evidence.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
 #include "registry/records/ownership.h"
@@ -150,10 +151,13 @@ api::Migration MigrationEntry::end_without_source() const {
     account.apply_to(status);
     return status;
   }
-  for (const std::string& vm : std::exchange(*status.mutable_quarantined_vms(), {})) {
-    const auto among = [&](const auto& names) { return std::ranges::count(names, vm) > 0; };
-    if (!among(account.confirmed) || among(account.at_risk)) status.add_resolved_vms(vm);
+  GroupEvidence all(status);
+  for (auto& [vm, evidence] : all) {
+    if (!std::exchange(evidence.quarantined, false)) continue;
+    evidence.resolved = std::ranges::count(account.confirmed, vm) == 0 ||
+                        std::ranges::count(account.at_risk, vm) > 0;
   }
+  all.write_to(status);
   return status;
 }
 

@@ -55,6 +55,9 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
       if ((*outbound)->dry_run()) description.clear_migration();  // No command could find it.
     }
   }
+  // Until it is taken over, it answers only at its address on the source.
+  if (vm.observer != nullptr && vm.metadata().standing == Standing::kInDoubt)
+    description.clear_address();
   if (const auto own = vm.instance().own_address()) description.set_address(own->to_string());
   return description;
 }

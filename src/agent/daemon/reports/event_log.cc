@@ -3,10 +3,10 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
-#include "agent/migrations/arrived.h"
 #include "base/json/json.h"
 #include "base/threads.h"
 #include "base/units.h"
+#include "registry/records/evidence.h"
 #include "registry/records/account.h"
 #include "registry/records/entries.h"
 #include "registry/store/backoff.h"

@@ -17,7 +17,8 @@ An order goes to the agent, a pure plan gives legs, and each leg is an ordinary 
 - **The service is `Drains`, and not more calls of `Agent`.** Programs that follow the guide compile only `model.proto`
   and `agent.proto`, so a new import there would have broken their builds.
 - **The order is not stored.** A new agent settles the legs and starts no more. To go on by itself after a restart, with
-  neighbours and rules of unknown age, seemed worse than to report what has moved.
+  neighbours and rules of unknown age, seemed worse than to report what has moved. A stored order would also come back
+  after a reboot, when nobody wants it. Under a deadline the command gives it again, since the VMs may not outlive a wait.
 
 ## The site's view
 
@@ -45,12 +46,36 @@ of the one before.
 At first any leg that the registry would not open ended the order. So a short outage between two waves, or one VM whose
 rule needed the command's turn, stranded all later VMs. Only the first leg needs that strictness.
 
+## A roll gives the same order
+
+A roll used to start each leg itself, because it stores a migration's id before that can begin
+([a-roll-knows-its-migrations.md](a-roll-knows-its-migrations.md)). So it had a second loop of offers and refusals, and
+could not move some VMs and save the rest. Now it stores the order's id. Whoever reads that must still be able to learn
+what has begun, and to stop the rest, without the agent.
+
+| option | why it lost or won |
+| --- | --- |
+| Each leg's record names its order | It finds the legs, but stops none. |
+| The legs are numbered, and a watcher forestalls the next number | Legs open side by side, and a refused one is recorded late, so the watcher can forestall a gap while the agent goes on. |
+| A leg's id is the order's plus a multiple of an odd number, and each later leg has the proviso that the order is not called off | Chosen. One write stops the order, and the source's listing then has all its legs. |
+
+The command does the same before it says that a drain has aborted whose agent is silent. Before, a frozen agent could
+thaw and go on to another neighbour after that word. It never calls off a deadline or a save.
+
+The runner no longer knows the destination beforehand, so it notes a doubling with each neighbour that it offers, up to
+twelve beyond those of its own forecast. A doubling that does not happen makes no mix.
+
+## One fate
+
+Nine places edited a migration's four lists of names, each with its own idea of which list outranks which, and two more
+read them. They now note *evidence* for a VM: committed, lacking, in quarantine, resolved. `fate_of` weighs it, and the
+lists follow. `migration/report.cc` still fills two lists itself, with what the source's protocol has seen at first hand.
+What each place counts as evidence did not change, and neither did the ways in which they find a migration's state.
+
+A destination whose commit had won showed its own address for a VM, which closed every connection until the takeover.
+It now shows none, and the command asks the source.
+
 ## What is left
 
-- `plan/fate.h` sums up a drain for the command, the API and a roll. But a single migration's end is still judged in
-  `migration/report.cc`, `registry/records/account.cc`, `recovered_status.cc`, `forgotten_migration.cc` and
-  `control/client/migrations.cc`, by editing lists of names.
-- A roll shares the plan, but starts each leg itself, and so has a second, smaller loop.
 - A plan does not know which hosts can run a QEMU guest. Admission refuses, and the drain goes on.
-- A source cannot tell whether a silent destination's commit has won, and now says only that it has had no answer from
-  etcd. Meanwhile `vm show` still gives the destination's address, which closes every connection.
+- A caller of the API gets `NOT_FOUND` for an order after a restart, and must ask for the legs that it has seen.

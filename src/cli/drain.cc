@@ -74,7 +74,7 @@ Result<Report> see_through(const Client& client, Job& job, const DrainFlags& fla
   const std::optional<Instant> limit = time_limit_for(flags.options);
   api::Drain& drain = given.drain;
   if (!given.unranked.empty()) {
-    warn("the label `priority` of these VMs is no whole number, and counts as 0: " +
+    warn("the label `priority` of these VMs has capitals or is no whole number, and counts as 0: " +
          absl::StrJoin(given.unranked, ", "));
   }
   if (!flags.dry_run && !flags.destination.empty() && !flags.to_disk) {

@@ -24,8 +24,9 @@ def test_vms_leave_by_priority_and_go_on_after_the_deadline(cluster):
     assert "web-7" in tight["vms_in_time"] and "web-0" in tight["vms_late"]
 
     cluster.cli("vm", "label", "web-3", "priority=high")
+    cluster.cli("vm", "label", "web-4", "Priority=9")
     assert (
-        "counts as 0: web-3"
+        "counts as 0: web-3, web-4"
         in cluster.cli.run("drain", "a", "--deadline", "1h", "--dry-run").stderr
     )
 

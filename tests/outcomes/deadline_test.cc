@@ -8,6 +8,7 @@
 #include "agent/vms/census.h"
 #include "outcomes/drain.h"
 #include "plan/placement.h"
+#include "project.h"
 #include "sim/commands.h"
 
 namespace caravan::sim {
@@ -41,7 +42,7 @@ class Notice {
   Notice(const Case& host, uint64_t seed)
       : host_(host), world_(seed, {.on_violation = [](auto& what) { ADD_FAILURE() << what; }}) {
     const Scenario scenario =
-        load_scenario(fmt::format("{}/scenarios/{}.toml", CARAVAN_SOURCE_DIR, host.scenario),
+        load_scenario(project_file(fmt::format("scenarios/{}.toml", host.scenario)),
                       {host.scale, seed})
             .value();
     frames_ = static_cast<uint32_t>(2 * most_bytes(scenario) / kPageBytes);
@@ -105,7 +106,7 @@ class Notice {
     if (!set.clone_of.empty()) return void(clone_set(*source_, set.clone_of, set.workload, set.count).value());
     const auto of = std::ranges::find(scenario.templates, set.template_name, &TemplateSpec::name);
     const Image image{of->name, of->pages, of->seed, of->zero_fraction};
-    if (images_.insert(of->name).second) ASSERT_TRUE(create_template(*source_, image).ok());
+    ASSERT_TRUE(!images_.insert(of->name).second || create_template(*source_, image).ok());
     ASSERT_TRUE(create_set(*source_, image, set.workload, set.count).ok());
   }
 
@@ -159,8 +160,8 @@ TEST_P(Deadline, AFifthOverTheFloorSavesAll) {
 TEST_P(Deadline, HalfTheFloorSavesTheFirstAndWastesLittle) {
   const Rescue rescue = Notice(GetParam(), 1).cut_power_after(0.5, kRanks);
   for (const std::string& vm : rescue.all) {
-    if (const int64_t rank = Notice::rank_of(vm, kRanks); rank != 0)
-      EXPECT_EQ(rescue.saved.contains(vm), rank > 0) << vm;
+    const int64_t rank = Notice::rank_of(vm, kRanks);
+    EXPECT_TRUE(rank == 0 || rescue.saved.contains(vm) == (rank > 0)) << vm;
   }
   EXPECT_GE(rescue.of_bytes_sent, 0.9);
 }

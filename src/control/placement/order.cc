@@ -1,5 +1,6 @@
 #include "control/placement/order.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -32,7 +33,13 @@ Status add_priorities(const Client& client, const std::string& source, api::Drai
   ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), vms));
   for (const auto& [vm, its] : labels) {
     const auto label = its.find("priority");
-    if (label == its.end()) continue;
+    if (label == its.end()) {
+      const auto is_like_it = [](const auto& each) {
+        return absl::EqualsIgnoreCase(each.first, "priority");
+      };
+      if (std::ranges::any_of(its, is_like_it)) unranked.push_back(vm);
+      continue;
+    }
     if (int64_t priority = 0; absl::SimpleAtoi(label->second, &priority)) {
       (*order.mutable_priorities())[vm] = priority;
     } else {

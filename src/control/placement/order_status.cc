@@ -69,10 +69,9 @@ Status add_recorded_legs(const Client& client, const std::string& source, api::D
 Result<api::Drain> call_off_order(const Client& client, const std::string& source, api::Drain known,
                                   const std::string& why) {
   ASSIGN_OR_RETURN(const bool forestalled, forestall_migration(client, known.id()));
+  const KeyRange mark = KeyRange::only(keys::proviso(called_off_proviso(known.id())));
   RETURN_IF_ERROR(
-      client.store()
-          .transact({.writes = {{keys::proviso(called_off_proviso(known.id())), source}}})
-          .status());
+      client.store().transact({{Condition::absent(mark)}, {{mark.begin, source}}}).status());
   RETURN_IF_ERROR(add_recorded_legs(client, source, known));
   if (forestalled && known.legs().empty() && known.saves().empty()) {
     ASSIGN_OR_RETURN(*known.add_legs(), show_or_forestall(client, known.id(), source));

@@ -47,6 +47,7 @@ std::vector<Site> sites_of(const api::Roll& roll, const Fleet& fleet, const Doub
       api::RollOptions& options = *sites.emplace_back().roll.mutable_options();
       options.set_max_per_site(roll.options().max_per_site());
       options.set_max_failures(roll.hosts_size());
+      options.set_to_disk(roll.options().to_disk());
     }
     *sites[number->second].roll.add_hosts() = member;
   }

@@ -41,7 +41,7 @@ class DrainWatch {
         order_(order),
         drain_(std::move(drain)),
         deadline_(deadline),
- alone_(alone) {}
+        alone_(alone) {}
 
   api::Drain run() && {
     while (!stopped_waiting) {
@@ -113,7 +113,8 @@ class DrainWatch {
 
   // A leg that stays unsettled is reported as that, once no other VM waits.
   bool has_more() const {
-    if (drain_.last_leg_started() || silent_ || (deadline_ && Clock::now() > *deadline_)) return false;
+    if (drain_.last_leg_started() || silent_ || (deadline_ && Clock::now() > *deadline_))
+      return false;
     return !drain_.waiting_vms().empty() || !fresh_ ||
            std::ranges::all_of(drain_.legs(), [&](const Migration& leg) {
              return is_final(leg) || is_final(followed_.at(leg.id()));

@@ -96,7 +96,7 @@ bool may_be_called_off(const api::DrainOrder& order) {
 }
 
 DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const SiteView& site,
- const GrowthRates& growth) {
+                     const GrowthRates& growth) {
   VmNames movable = names_in(all);
   for (const std::string& vm : order.held()) movable.erase(vm);
   if (order.to_disk() && (only_saves(order) || movable.empty())) return {};
@@ -117,7 +117,8 @@ DrainPlan plan_drain(const api::DrainOrder& order, const api::Census& all, const
     plan.legs = legs_of(proposal);
   } else if (!fitting.empty()) {
     plan.legs = {leg_for_all(rest, fitting)};
-    plan.legs[0].only_choice = (!order.split() || order.sparing()) && fitting.size() == 1 && !site.has(Refusal::kSilent);
+    plan.legs[0].only_choice =
+        (!order.split() || order.sparing()) && fitting.size() == 1 && !site.has(Refusal::kSilent);
   } else if (hurried || order.to_disk()) {
     plan.legs = place_what_fits(rest, order.priorities(), site, /*rest_is_safe=*/order.to_disk());
   }

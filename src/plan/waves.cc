@@ -244,8 +244,7 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
   return loads;
 }
 
-VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
-                const GrowthRates& growth) {
+VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthRates& growth) {
   VmNames vms;
   double left_s = to_seconds(time);
   for (const WaveLoad& wave : waves) {

@@ -40,7 +40,6 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
 
 // Those that will have committed within `time`, with some slack.
 // A VM grows while it waits for its turn, by so many bytes a second.
-VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
-                const GrowthRates& growth = {});
+VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthRates& growth = {});
 
 }  // namespace caravan

@@ -209,11 +209,12 @@ TEST_P(Notices, StrandNoVm) {
   for (Machine* const source : sources) {
     const api::Drain drain = source->agent().drains().status(orders[source].id()).value();
     // One whose commit the dead agent had won may be on either host.
-    EXPECT_THAT(drain.fates(), Each(Pair(testing::_, testing::AnyOf(api::Drain::MOVED,
-                                                                    api::Drain::QUARANTINED))))
+    EXPECT_THAT(drain.fates(),
+                Each(Pair(testing::_, testing::AnyOf(api::Drain::MOVED, api::Drain::QUARANTINED))))
         << drain.DebugString();
-    EXPECT_THAT(source->copies([](const Copy& c) { return c.alive() && c.is(Standing::kResident); }),
-                testing::IsEmpty());
+    EXPECT_THAT(
+        source->copies([](const Copy& c) { return c.alive() && c.is(Standing::kResident); }),
+        testing::IsEmpty());
   }
   for (const Move& move : world.oracle.moves())
     EXPECT_TRUE(!orders.contains(move.destination) || move.committed.empty());

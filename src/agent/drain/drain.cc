@@ -85,8 +85,7 @@ Status Drain::begin() {
   };
   Status status = start_first();
   if (!status.ok()) open_host();
-  if (status.ok() && legs_.empty())
-    disk_ ? void(use_disk(/*moves_over=*/true)) : refuse_the_rest();
+  if (status.ok() && legs_.empty()) disk_ ? void(use_disk(/*moves_over=*/true)) : refuse_the_rest();
   publish(/*last_leg_started=*/is_one_migration(order_));
   return status;
 }
@@ -274,7 +273,8 @@ bool Drain::may_start() const {
   return std::ranges::none_of(legs_, [&](const Started& each) {
     if (each.over) return false;
     if (one_by_one_) return !each.overtaken && each.last.state() != Migration::RELEASING;
-    return !each.answered && (must_plan_ || (legs_.offers() == 1 && !each.outbound->is_on_record()));
+    return !each.answered &&
+           (must_plan_ || (legs_.offers() == 1 && !each.outbound->is_on_record()));
   });
 }
 
@@ -338,8 +338,8 @@ Status Drain::start_due() {
 }
 
 Status Drain::start(Leg leg) {
-  const bool all = leg.vms.empty() ||
-                   (std::ssize(leg.vms) == group_.guests_size() && !punctuality_ && !disk_);
+  const bool all =
+      leg.vms.empty() || (std::ssize(leg.vms) == group_.guests_size() && !punctuality_ && !disk_);
   ASSIGN_OR_RETURN(const VmNames taken, legs_.start(std::move(leg), all));
   for (const std::string& vm : taken) waiting_.erase(vm);
   return ok();
@@ -378,7 +378,8 @@ void Drain::refuse_the_rest() {
     for (const std::string& vm : started.last.vms()) vms.erase(vm);
   }
   if (vms.empty()) return;
-  legs_.refuse(part_of(group_, vms), why_stopped().value_or(why_none_fits(host_.name(), placement_)));
+  legs_.refuse(part_of(group_, vms),
+               why_stopped().value_or(why_none_fits(host_.name(), placement_)));
 }
 
 std::optional<std::string> Drain::why_stopped() const {

@@ -12,9 +12,9 @@ using api::Migration;
 
 Result<VmNames> Legs::start(Leg leg, bool all) {
   const api::StartMigrationRequest request = request_for(leg, all);
-  ASSIGN_OR_RETURN(Migration status,
-                   migrations_.start(request, operator_name_,
-                                     {leg.least_room_bytes, /*in_order=*/order_.deadline_ms() > 0}));
+  ASSIGN_OR_RETURN(Migration status, migrations_.start(request, operator_name_,
+                                                       {leg.least_room_bytes,
+                                                        /*in_order=*/order_.deadline_ms() > 0}));
   ++offers_;
   on_leg_(status, request.options());
   const std::shared_ptr<Outbound> outbound = migrations_.find(status.id()).value_or(nullptr);

@@ -43,7 +43,8 @@ void Punctuality::follow(const api::Migration& leg, Instant now) {
 std::vector<WaveLoad> Punctuality::loads(const std::vector<Leg>& admitted,
                                          const api::Drain& status) const {
   if (order_.options().dry_run())
-    return loads_of(cut_into_waves(admitted, group_, order_, growth_bytes_per_s_), group_, first_site_);
+    return loads_of(cut_into_waves(admitted, group_, order_, growth_bytes_per_s_), group_,
+                    first_site_);
   std::vector<WaveLoad> waves;
   VmNames due(status.waiting_vms().begin(), status.waiting_vms().end());
   for (const api::Migration& leg : status.legs()) {

@@ -39,8 +39,8 @@ google::protobuf::Map<std::string, std::string> provisos_for(const api::DrainOrd
   google::protobuf::Map<std::string, std::string> provisos;
   if (!first) provisos[called_off_proviso(order.id())] = "";
   for (const auto& [key, value] : order.provisos()) {
-    if ((heeds_changes && !key.starts_with(turn_proviso(""))) || (first && key == turn_proviso(source)) ||
-        (bound && key == turn_proviso(leg.host)))
+    if ((heeds_changes && !key.starts_with(turn_proviso(""))) ||
+        (first && key == turn_proviso(source)) || (bound && key == turn_proviso(leg.host)))
       provisos[key] = value;
   }
   return provisos;

@@ -50,8 +50,7 @@ api::Migration ForgottenMigration::report(const Host& host, const records::Migra
     const bool later = now != located.vms.end() && now->epoch() > before.epoch();
     const bool stayed =
         stayed_.contains(before.name()) || (later && now->epoch() - before.epoch() >= kRevivalLeap);
-    if (all[before.name()].committed ||
-        (!stayed && later && now->host() != host.name())) {
+    if (all[before.name()].committed || (!stayed && later && now->host() != host.name())) {
       account.confirmed.push_back(before.name());
     } else {
       open |= !stayed && !located.complete;

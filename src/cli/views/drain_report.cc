@@ -75,7 +75,8 @@ void add_saves(Report& report, const api::Drain& drain, const Migration& whole) 
     if (save.state() != Migration::COMMITTED) continue;
     for (const std::string& vm : save.vms()) json["saved_vms"].push_back(vm);
   }
-  if (whole.state() == Migration::FITS && !drain.saves().empty()) json["seconds"] = whole.seconds_left();
+  if (whole.state() == Migration::FITS && !drain.saves().empty())
+    json["seconds"] = whole.seconds_left();
 }
 
 void add_punctuality(Report& report, const api::Drain& drain, bool dry_run) {

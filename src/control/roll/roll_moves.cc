@@ -129,7 +129,8 @@ Status RollMoves::conclude(const Result<api::Drain>& started,
   MutexLock lock(mutex_);
   const bool announced = started.ok() && started->id() == id_;
   lock.unlock();
-  Result<Migration> status = started.ok() ? Result<Migration>(sum_up(*started, host_)) : started.status();
+  Result<Migration> status =
+      started.ok() ? Result<Migration>(sum_up(*started, host_)) : started.status();
   if (announced) {
     status = settle(*started, options);
   } else if (!has_seen_the_end()) {

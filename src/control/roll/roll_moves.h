@@ -70,7 +70,8 @@ class RollMoves {
                   const api::MigrationOptions& options);
   Status conclude(const Result<api::Drain>& started, const api::MigrationOptions& options);
   Result<api::Migration> settle(api::Drain order, const api::MigrationOptions& options);
-  Result<api::Drain> look_up(const api::Drain& known, const std::string& source, bool calls_off) const;
+  Result<api::Drain> look_up(const api::Drain& known, const std::string& source,
+                             bool calls_off) const;
   Result<api::Migration> see_through(api::Migration status, Whose whose,
                                      const api::MigrationOptions& options);
   Result<api::Migration> look_up(const api::Migration& known, Whose whose) const;

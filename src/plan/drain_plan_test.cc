@@ -129,6 +129,17 @@ TEST(Waves, AVmIsInTimeOnlyIfAllBeforeItAreSentWithSlack) {
   EXPECT_THAT(in_time({wave}, 4s, {{"b", 10}}), ElementsAre("a"));
 }
 
+TEST(Waves, SmallVmsGoAtThePaceThatTheirWaveHasShown) {
+  WaveLoad wave{.bytes_per_s = 1e9, .started = true};
+  for (int i = 0; i < 1000; ++i) wave.vms.emplace_back(std::to_string(i), 1000);
+  EXPECT_LT(in_time({wave}, 10s).size(), 250);
+  wave.moved = 500;
+  wave.seconds = 1;
+  EXPECT_EQ(in_time({wave}, 10s).size(), 1000);
+  wave.seconds = 50;
+  EXPECT_LT(in_time({wave}, 10s).size(), 110);
+}
+
 Migration leg(Migration::State state, const Names& vms, const Names& committed = {}) {
   Migration status;
   status.set_state(state);

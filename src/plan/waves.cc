@@ -22,8 +22,11 @@ constexpr double kUsefulShareOfLink = 0.85;
 constexpr Duration kWaveOverhead = 400ms;
 constexpr int kRoundTripsOfAWave = 10;
 constexpr Duration kCommitTime = 300ms;
-// Its process, its handover and its audit, which among small VMs outweigh the bytes.
-constexpr Duration kTimeOfAVm = 2ms;
+// Among small VMs the processors set the pace, and not the link. So a VM is taken to need this long
+// until its wave shows better, and the destination to start all processes before the first commits.
+constexpr Duration kTimeOfAVm = 20ms;
+constexpr double kWeightOfThatGuess = 16;  // In VMs.
+constexpr Duration kStartOfAVm = 5ms;
 
 int64_t priority_of(const std::string& vm, const Priorities& priorities) {
   const auto found = priorities.find(vm);
@@ -219,10 +222,14 @@ std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census&
 }
 
 WaveLoad load_of(const api::Migration& wave) {
-  WaveLoad load{.started = true, .shared_bytes = wave.remaining_bytes()};
+  WaveLoad load{.started = true, .shared_bytes = wave.remaining_bytes(), .seconds = wave.seconds()};
   for (int i = 0; i < std::min(wave.guests_size(), wave.vms_size()); ++i) {
     const uint64_t bytes = wave.guests(i).remaining_bytes();
-    load.vms.emplace_back(wave.vms(i), bytes);
+    if (wave.guests(i).phase() == api::Migration::Guest::SETTLED) {
+      ++load.moved;
+    } else {
+      load.vms.emplace_back(wave.vms(i), bytes);
+    }
     load.shared_bytes -= std::min(load.shared_bytes, bytes);
   }
   return load;
@@ -254,10 +261,15 @@ VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthR
     };
     const Duration trips = kRoundTripsOfAWave * wave.round_trip;
     if (!wave.started) left_s -= to_seconds(kWaveOverhead + trips);
+    if (wave.moved == 0) left_s -= to_seconds(kStartOfAVm) * static_cast<double>(wave.vms.size());
+    const double pace_s =
+        (kWeightOfThatGuess * to_seconds(kTimeOfAVm) + (wave.moved > 0 ? wave.seconds : 0)) /
+        (kWeightOfThatGuess + static_cast<double>(wave.moved));
     send(wave.shared_bytes);
     for (const auto& [vm, bytes] : wave.vms) {
+      const double at_most_s = left_s - pace_s;
       send(bytes);
-      left_s -= to_seconds(kTimeOfAVm);
+      left_s = std::min(left_s, at_most_s);
       if (const auto rate = growth.find(vm); rate != growth.end())
         send(static_cast<uint64_t>(rate->second *
                                    std::min(to_seconds(time) - left_s, to_seconds(time))));

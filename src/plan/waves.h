@@ -31,6 +31,8 @@ struct WaveLoad {
   bool started = false;
   uint64_t shared_bytes = 0;
   std::vector<std::pair<std::string, uint64_t>> vms;
+  size_t moved = 0;    // Those are no longer among `vms`.
+  double seconds = 0;  // Since it started.
 };
 // Of one that has been admitted.
 WaveLoad load_of(const api::Migration& wave);

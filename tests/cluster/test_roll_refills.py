@@ -210,3 +210,15 @@ def test_vms_that_an_operator_has_parted_after_an_aborted_drain_are_two_groups(c
     wait_until(lambda: [h["vms"] for h in cluster.cli("host", "list")] == [1, 2], "the figures")
     cluster.cli("fleet", "roll")
     assert fleet.groups() == {group("oslo0", 0), group("oslo0", 1, 2)}
+
+
+def test_a_group_whose_drain_aborts_half_done_ends_together(cluster, fleet):
+    fleet.add_site("oslo", full=3, spares=0, memory="64MiB", vms=2)
+    groups = fleet.groups()
+    fleet.roll("--commit", "each", "--bandwidth", "1mbit", "--backoff", "500ms")
+    id = fleet.wait_for_drain()["id"]
+    cluster.wait_for_migration(id, lambda drain: drain["committed_vms"])
+    cluster.cli.run("migration", "cancel", id, expect=None)
+    again = ("--exec", fleet.hook, "--no-restart", "--bandwidth", "unlimited")
+    assert cluster.cli("fleet", "roll", *again)["state"] == "done"
+    assert fleet.groups() == groups

@@ -36,16 +36,19 @@ Mix::Part part_on(const std::string& host, const Doubling::Group& group, const D
 }  // namespace
 
 void add_doubling(Doublings& doublings, Doubling next) {
-  const auto whole = std::ranges::find_if(doublings, [&](const Doubling& earlier) {
-    return earlier.brought.home == next.brought.home &&
-           std::ranges::includes(earlier.brought.hosts | std::views::keys,
-                                 next.brought.hosts | std::views::keys);
-  });
-  if (whole != doublings.end() && !next.brought.hosts.empty()) {
-    next.brought = whole->brought;
-    std::erase_if(next.found.hosts,
-                  [&](const auto& vm) { return next.brought.hosts.contains(vm.first); });
-  }
+  // What is left of a group whose drain has begun stands for all of it.
+  const auto complete = [&](Doubling::Group& rest, Doubling::Group& other) {
+    const auto whole = std::ranges::find_if(doublings, [&](const Doubling& earlier) {
+      return earlier.brought.home == rest.home &&
+             std::ranges::includes(earlier.brought.hosts | std::views::keys,
+                                   rest.hosts | std::views::keys);
+    });
+    if (whole == doublings.end() || rest.hosts.empty()) return;
+    rest = whole->brought;
+    std::erase_if(other.hosts, [&](const auto& vm) { return rest.hosts.contains(vm.first); });
+  };
+  complete(next.brought, next.found);
+  complete(next.found, next.brought);
   doublings.push_back(std::move(next));
 }
 

@@ -207,6 +207,9 @@ Result<Migration> RollMoves::settle(api::Drain order, const api::MigrationOption
   const std::string source = source_;
   order.set_id(id_);
   lock.unlock();
+  // So a runner that takes over follows them even while their agent is silent.
+  if (!order.placed() && order.legs().empty())
+    add_recorded_legs(client_, source, order).IgnoreError();
   std::map<std::string, Migration> followed;
   for (Poll poll;; poll.pause()) {
     for (Migration& leg : *order.mutable_legs()) {

@@ -15,6 +15,7 @@
 #include "hypervisor/lending.h"
 #include "hypervisor/metadata.h"
 #include "hypervisor/output.h"
+#include "hypervisor/guest_disk.h"
 
 namespace caravan {
 
@@ -31,10 +32,13 @@ class GuestInstance {
   virtual Provenance& provenance() = 0;  // Likewise.
   virtual Execution& execution() = 0;
   virtual GuestMemory& memory() = 0;
+  // The same, followed by any GuestMemory::disk_pages.
+  virtual GuestMemory& memory_and_disk() { return memory(); }
   virtual FrameAccount& frames() = 0;
   virtual Output& output() = 0;
   virtual Lending* lending() = 0;  // Null if it cannot be lent.
   virtual Console* console() { return nullptr; }
+  virtual GuestDisk* disk() { return nullptr; }
   // Of a guest that is on a network by itself, and so has no use for Output::address.
   virtual std::optional<Endpoint> own_address() const { return std::nullopt; }
 };
@@ -47,6 +51,7 @@ struct GuestSpec {
   std::string boot;
   Standing standing;                   // A guest that is kArriving starts without a lease.
   Reservation* reservation = nullptr;  // For its overhead, if that has been set aside.
+  bool powered_off = false;  // It takes no memory until GuestDisk::power_on.
 };
 
 // What an operator asks of a new VM. Each kind of guest heeds a part of it, and refuses the rest.

@@ -63,6 +63,12 @@ class GuestMemory {
   virtual uint32_t pages() const = 0;
   // How many of those the guest itself can see. The rest follow them, and are its hypervisor's.
   virtual uint32_t ram_pages() const { return pages(); }
+  // The last so many stand for the blocks of its disk, and hold no frames. A block that is still
+  // its base's maps the zero frame, and any other is private.
+  virtual uint32_t disk_pages() const { return 0; }
+  uint32_t memory_pages() const { return pages() - disk_pages(); }
+  // Why one of those could not be read or written, since the last call.
+  virtual Status take_disk_failure() { return ok(); }
   // The kernel maps its shared frames, and not a table of ours. So it needs a *mapping* wherever
   // its frames stop keeping step with its pages, and takes no other shared frames once it has run.
   virtual bool mapped_by_kernel() const { return false; }

@@ -143,7 +143,7 @@ uint64_t Hypervisor::table_entries() const {
   uint64_t entries = 0;
   for (const Reclaimable* const migration : reclaimables_) entries += migration->table_entries();
   for (const auto& [name, vm] : vms_) {
-    if (vm->metadata().standing != Standing::kArriving) entries += vm->memory().pages();
+    if (vm->metadata().standing != Standing::kArriving) entries += vm->memory().memory_pages();
   }
   return entries;
 }

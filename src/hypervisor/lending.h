@@ -42,6 +42,8 @@ class StagedCheckpoint {
   virtual ~StagedCheckpoint() = default;
 
   virtual void fill(std::span<const std::byte> bytes) = 0;
+  // The guest's disk has not taken those bytes, so it must not be applied.
+  virtual bool failed() const { return false; }
   // Replaces the paused guest's pages and state, and lets its replies out: all of that or none,
   // even if the agent is killed meanwhile.
   virtual void apply() = 0;

@@ -25,7 +25,7 @@ bool TemplateMerger::stops_at_once(Vm& vm) {
 }
 
 bool TemplateMerger::is_due(const Vm& vm) {
-  return vm.pages_merged < vm.memory().pages() && vm.is_idle_resident();
+  return vm.pages_merged < vm.memory().memory_pages() && vm.is_idle_resident();
 }
 
 void TemplateMerger::take_on(const std::vector<std::shared_ptr<Vm>>& vms) {
@@ -39,7 +39,7 @@ void TemplateMerger::take_on(const std::vector<std::shared_ptr<Vm>>& vms) {
   due_.clear();
   const FramesLocked locked(store_);
   if (store_.templates().has_claims()) return due_.assign(vms.begin(), vms.end());
-  for (const auto& vm : vms) vm->pages_merged = vm->memory().pages();
+  for (const auto& vm : vms) vm->pages_merged = vm->memory().memory_pages();
 }
 
 bool TemplateMerger::merge_some() {
@@ -57,7 +57,7 @@ bool TemplateMerger::merge_slice(const std::shared_ptr<Vm>& guest) {
   Pins own(store_);
   Pins indexed(store_);
   uint32_t next = vm.pages_merged;
-  const uint32_t end = std::min(next + kSliceEntries, memory.pages());
+  const uint32_t end = std::min(next + kSliceEntries, memory.memory_pages());
   while (next < end && pages.size() < kMostMergesInSlice) {
     const FramesLocked locked(store_);
     for (const uint32_t last = std::min(next + kEntriesPerHold, end);

@@ -55,7 +55,7 @@ void Vm::run_ahead() {
 void Vm::end_loan(bool was_away) {
   if (was_away) {
     // They are from before the handover, and serving them now could split a page for nothing.
-    memory_.drop_faults();
+    memory().drop_faults();
     awaits_process = !mortal() && (!alive() || execution_.dying());
   }
   execution_.set_expiry(kNever);
@@ -105,11 +105,11 @@ void Vm::pause_or_resume() {
 bool Vm::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) {
   if (stopped()) return true;  // One that is still pausing may need a page to get that far.
   waiting_for_memory_ = false;
-  return memory_.serve_faults(resolve);
+  return memory().serve_faults(resolve);
 }
 
 bool Vm::allow_write(PageNumber page, Access access, Reservation& reservation) {
-  const GuestMemory::Grant grant = memory_.allow_write(page, access, reservation);
+  const GuestMemory::Grant grant = memory().allow_write(page, access, reservation);
   if (grant == GuestMemory::Grant::kNoFrame) waiting_for_memory_ = true;
   if (grant == GuestMemory::Grant::kSplit && execution_.prepared()) ++splits_;
   return grant != GuestMemory::Grant::kNoFrame;
@@ -131,6 +131,8 @@ std::string Vm::describe_activity() const {
       if (saved) return "quarantined, since it has been deleted or moved after it was saved";
       return "quarantined from a migration that etcd has forgotten, or whose other host failed "
              "or has the VM (see `caravan vm revive`)";
+    case Activity::kStarting:
+      return "being started";
     case Activity::kReviving:
       return "being revived";
     case Activity::kSaving:

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -37,6 +38,7 @@ enum class Activity {
   kReviving,
   kSaving,
   kResuming,
+  kStarting,
 };
 
 // What is known of a VM whose memory is in a file.
@@ -82,11 +84,16 @@ class Vm {
   Metadata& metadata() const { return metadata_; }
   Provenance& provenance() const { return instance_->provenance(); }
   Execution& execution() const { return execution_; }
-  GuestMemory& memory() const { return memory_; }
+  GuestMemory& memory() const { return *memory_; }
+  // Whether that has its GuestMemory::disk_pages, as at first. A save leaves the disk where it is.
+  void show_disk(bool shown) {
+    memory_ = shown ? &instance_->memory_and_disk() : &instance_->memory();
+  }
   FrameAccount& frames() const { return instance_->frames(); }
   Output& output() const { return output_; }
   Lending* lending() const { return instance_->lending(); }
   bool heavy() const { return lending() != nullptr && lending()->heavy(); }
+  GuestDisk* disk() const { return instance_->disk(); }  // Null if it has none.
 
   // Where this copy stands. `become` only notes a change; the methods below also act on theirs.
 
@@ -112,13 +119,17 @@ class Vm {
   // Keeps it stopped for an operator's decision, also under a later agent.
   void quarantine();
   bool alive() const { return execution_.alive(); }
+  // What an operator sees as `stopped`: only its disk is left, and it can be started from that.
+  bool powered_off() const {
+    return disk() != nullptr && !saved && (!alive() || disk()->stays_off());
+  }
   // It has a process that nothing has killed, or is whole without one and can be given another.
   bool runnable() const { return (alive() && !execution_.dying()) || outlives_process(); }
   // A copy that was not executing when its process died is whole, however long it takes to start
   // another.
   bool outlives_process() const { return (is_away() || awaits_process) && !mortal(); }
   bool mortal() const { return !execution_.memory_outlives_process(); }
-  bool whole() const { return alive() || outlives_process() || is<copy_state::Saved>(); }
+  bool whole() const { return alive() || outlives_process() || is<copy_state::Saved>() || powered_off(); }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
   // It cannot touch memory, though if it was killed, it may have left a page half written.
@@ -173,7 +184,7 @@ class Vm {
   const std::unique_ptr<GuestInstance> instance_;
   Metadata& metadata_ = instance_->metadata();
   Execution& execution_ = instance_->execution();
-  GuestMemory& memory_ = instance_->memory();
+  std::atomic<GuestMemory*> memory_ = &instance_->memory_and_disk();
   Output& output_ = instance_->output();
   const std::string name_ = metadata_.name.str();
 

@@ -12,10 +12,13 @@ namespace caravan {
 
 inline protocol::Holding holding_of(const Vm& vm) {
   using enum protocol::Holding;
+  if (vm.successor) return holding_of(*vm.successor);
   if (vm.metadata().standing == Standing::kGone) return kNothing;
   if (vm.activity == Activity::kQuarantined || vm.activity == Activity::kReviving)
     return kQuarantined;
-  return vm.runnable() ? kRunnable : kNothing;
+  // Its owner can start a VM from its disk. The other host's disk has nothing more that was seen.
+  const bool has_disk = vm.disk() != nullptr && !vm.is<copy_state::Arriving, copy_state::InDoubt>();
+  return vm.runnable() || has_disk ? kRunnable : kNothing;
 }
 
 inline void obey(protocol::NoteCommit, Vm& vm, Hypervisor&) { vm.note_commit(); }

@@ -94,6 +94,7 @@ bool Destination::work() {
   if (is<Waiting>(protocol_.state().copy)) {
     if (host().dismantling() && now() - offered_at_ <= kDismantlingWait) return false;
     tell(Offered{});
+    if (ticket_.disks) disks_fit_ = ticket_.disks->admit(importer_->offer());
     pending_ = importer_->link();
   }
   return pending_ ? consider_offer() : importer_->work();
@@ -104,9 +105,11 @@ bool Destination::consider_offer() {
   wire::Accept accept = *std::exchange(pending_, std::nullopt);
   if (!is<Admitting>(protocol_.state().copy)) return true;
 
-  const Result<bool> reserved = ticket_.refusal.empty()
-                                    ? importer_->admit(*accept.mutable_capacity())
-                                    : error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+  const Result<bool> reserved = [&]() -> Result<bool> {
+    if (!ticket_.refusal.empty()) return error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+    RETURN_IF_ERROR(disks_fit_);
+    return importer_->admit(*accept.mutable_capacity());
+  }();
   if (reserved.ok() && !*reserved) {
     pending_ = std::move(accept);
     return false;
@@ -133,9 +136,13 @@ Status Destination::create_guests() {
   const wire::Offer& offer = importer_->offer();
   for (size_t i = 0; const wire::Offer::Guest& offered : offer.guests()) {
     const Ticket::Guest& known = ticket_.guests[i++];
-    const Result<std::shared_ptr<Vm>> vm =
-        host().create({known.name, known.id, known.epoch, offered.pages(), offered.boot(),
+    Result<std::shared_ptr<Vm>> vm =
+        host().create({known.name, known.id, known.epoch, memory_pages(offered), offered.boot(),
                        Standing::kArriving, &importer_->reservation()});
+    if (vm.ok() && (*vm)->memory().pages() != offered.pages()) {
+      host().destroy(**vm);
+      vm = protocol_error("VM {} has another disk than was offered", known.name);
+    }
     if (!vm.ok()) {
       for (const auto& made : group()) host().destroy(*made);
       return vm.status();
@@ -145,6 +152,7 @@ Status Destination::create_guests() {
     (*vm)->provenance().template_name = known.template_name;
     (*vm)->set_paused(offered.paused());
   }
+  if (ticket_.disks) ticket_.disks->provide(group());
   borrower_.emplace(*this, *importer_);
   pulses_.emplace(*this, protocol_, *importer_, *borrower_);
   tell(Admitted{});
@@ -182,6 +190,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   heartbeat.set_registry_away(registry_away_);
+  if (ticket_.disks && beats()) heartbeat.set_base_arriving(ticket_.disks->take_progress());
   for (const GuestIndex guest : mortals()) {
     if (!at_end(protocol_.loan(guest)) && !group()[guest]->execution().ready())
       heartbeat.add_guests_unready(raw(guest));

@@ -21,6 +21,18 @@ namespace caravan {
 // to other migrations too.
 class Destination final : public Participant, public Reclaimable {
  public:
+  // Gives the guests their disks, which a migration then fills like their memory.
+  class Disks {
+   public:
+    virtual ~Disks() = default;
+    // Fails if the host has no room for them. It may release the lock.
+    virtual Status admit(const wire::Offer& offer) = 0;
+    // A guest does not boot until this has been done, in the background.
+    virtual void provide(const Group& group) = 0;
+    // Whether more of a base has come since the last call.
+    virtual bool take_progress() = 0;
+  };
+
   // What the registry says of the migration.
   struct Ticket {
     struct Guest {
@@ -37,6 +49,7 @@ class Destination final : public Participant, public Reclaimable {
     std::string refusal;        // Why this host takes no guests just now.
     uint64_t source_incarnation = 0;
     Duration resume_within{};
+    std::shared_ptr<Disks> disks;  // Null if the host keeps none.
   };
 
   Destination(Hypervisor& host, Ticket ticket, Wake wake);
@@ -122,6 +135,7 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<Borrower> borrower_;
   std::optional<Pulses> pulses_;
   Instant offered_at_{};
+  Status disks_fit_;
   Instant leased_since_{};  // Without a break, and since the last leave.
   uint64_t table_entries_ = 0;
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.

@@ -57,14 +57,15 @@ void Exporter::send_offer() {
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
     vm.sample(source_.now());  // It may have begun to run since the host last looked.
-    guests_[guest].private_pages = pages_left(guest);
-    guests_[guest].once_shared = vm.memory().pages() - pages_left(guest) + vm.splits();
-    situation_.guests[guest].pages = vm.memory().pages();
+    const uint32_t blocks = offer_.guests(static_cast<int>(guest)).disk().written_pages();
+    guests_[guest].private_pages = pages_left(guest) - blocks;
+    guests_[guest].once_shared = vm.memory().memory_pages() + blocks - pages_left(guest) + vm.splits();
+    situation_.guests[guest].pages = vm.memory().memory_pages() + blocks;
     situation_.heavy |= vm.heavy();
     *offer_.add_growth() = growth(guest);
     offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
-  situation_.footprint = sender_.footprint();
+  situation_.footprint = sender_.footprint() + written_blocks(offer_);
   situation_.max_stall = max_stall();
   if (!group_.lendable() ||
       policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0) {
@@ -328,6 +329,7 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
 }
 
 bool Exporter::may_send_noise(const Message& message) {
+  source_.check_disks();
   if (protocol_.state().facts.trouble) return false;
   // A lent guest would run on it. A live process gives noise only for a page that is out of date.
   for (const wire::Pages& list : message.header.frames().private_pages()) {
@@ -415,6 +417,7 @@ void Exporter::describe(api::Migration& status) const {
   if (admitted()) status.set_strategy(planner_->strategy(situation_));
   if (!in<Surveying>())
     status.set_footprint_bytes(sender_.footprint() * kPageBytes - status.linked_bytes());
+  status.set_disk_bytes(written_blocks(offer_) * kPageBytes);
   status.set_growth_bytes_per_s(static_cast<uint64_t>(offer_.splits_per_s() * kPageBytes));
   status.set_shared_frames_sent(sender_.counts().shares_sent);
   status.set_private_pages_sent(sender_.counts().pages_sent);

@@ -35,7 +35,7 @@ void Importer::describe_room(wire::Capacity& capacity) const {
   for (const auto& [name, vm] : host_.vms()) {
     if (vm->metadata().standing != Standing::kResident) continue;
     if (const auto growth =
-            policy::growth_of_resident(vm->splits_per_s(), vm->splits(), vm->memory().pages()))
+            policy::growth_of_resident(vm->splits_per_s(), vm->splits(), vm->memory().memory_pages()))
       *capacity.add_residents() = *growth;
   }
 }

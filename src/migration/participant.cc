@@ -117,6 +117,7 @@ Status Participant::receive(Lane lane, const Message& message) {
 
 void Participant::tick() {
   check_liveness();
+  check_disks();
   // By then every stream that had anything to carry has carried it.
   if (link_up_ && unproven_since_ && now() - *unproven_since_ > 2 * kSilenceLimit) prove_link();
   beats_ = liveness_.beat(now());
@@ -181,6 +182,16 @@ wire::Header& Participant::send(Lane lane) {
   if (!link_up_) outbox(lane).clear();
   wake(lane == Lane::kControl ? Duty::kSendControl : Duty::kSendBulk);
   return outbox(lane).emplace_back();
+}
+
+void Participant::check_disks() {
+  for (const GuestIndex guest : mortals_) {
+    if (const Status failure = group_[guest]->memory().take_disk_failure(); !failure.ok()) {
+      give_up(fmt::format("the disk of VM {} on {}: {}", group_[guest]->name(),
+                          sends_memory() ? terms_.source : terms_.destination,
+                          message_of(failure)));
+    }
+  }
 }
 
 void Participant::enlist(std::shared_ptr<Vm> vm) {

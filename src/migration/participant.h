@@ -82,6 +82,7 @@ class Participant : public GuestObserver {
   void tell(protocol::Event event);
   // A failure ends the migration, with the message as its reason.
   void give_up_unless(const Status& status);
+  void check_disks();  // So does one of a guest's disk.
   void give_up(const std::string& reason) override { give_up_unless({Code::kAborted, reason}); }
   // Queues a message, for the caller to fill in.
   wire::Header& send(Lane lane = Lane::kControl);

@@ -76,7 +76,7 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
       heard_(std::move(start)),
       stalls_(source.group().size()) {
   for (const auto& vm : source.group())
-    heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().pages() * kPageBytes);
+    heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().memory_pages() * kPageBytes);
 }
 
 void Report::hear(const wire::Header& header) {
@@ -306,7 +306,7 @@ void Report::describe_guests(Migration& status) const {
     if (source_.group()[guest]->metadata().quarantined)
       status.add_quarantined_vms(source_.terms().name(guest));
     if (lender_.audited(guest))
-      status.set_pages_verified(status.pages_verified() + source_.group()[guest]->memory().pages());
+      status.set_pages_verified(status.pages_verified() + source_.group()[guest]->memory().memory_pages());
     if (source_.finished() || (!exporter_.admitted() && !unconfirmed)) continue;
 
     Shown& shown = *status.add_guests();

@@ -112,6 +112,7 @@ Status Source::handle(Lane, const Message& message) {
     hear_of_progress(header.heartbeat());
     if (header.heartbeat().registry_away() != protocol_.state().facts.peer_lacks_registry)
       tell(PeerRegistry{header.heartbeat().registry_away()});
+    if (header.heartbeat().base_arriving()) tell(Excused{});
     guests_booted_ = std::min<uint32_t>(header.heartbeat().guests_booted(), group().size());
     return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
   }

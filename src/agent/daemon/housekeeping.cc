@@ -38,7 +38,7 @@ void RosterKeeper::update(Host& host, const Migrations& migrations) {
   api::VmList all = describe_vms(host, migrations, {});
   for (api::Vm& vm : *all.mutable_vms()) {
     if (vm.state() != api::Vm::RUNNING && vm.state() != api::Vm::PAUSED &&
-        vm.state() != api::Vm::SAVED)
+        vm.state() != api::Vm::SAVED && vm.state() != api::Vm::STOPPED)
       continue;
     vm.clear_host();
     *roster.add_vms() = vm;

@@ -42,7 +42,7 @@ void Walk::visit(const Vm& vm) {
   const auto index = static_cast<uint32_t>(guests_.size());
   guests_.push_back({.gone = vm.metadata().standing == Standing::kGone, .parent = index});
   guests_.back().counts.set_name(vm.name());
-  guests_.back().counts.set_pages(vm.memory().pages());
+  guests_.back().counts.set_pages(vm.memory().memory_pages());
   for (uint32_t page = 0; page < vm.frames().pages_held(); host_.environment().yield()) {
     const FramesLocked locked(store_);
     for (const uint32_t end = std::min(page + kSliceEntries, vm.frames().pages_held()); page < end;

@@ -27,7 +27,7 @@ class Fork final : public Reclaimable {
   Status take(Vm& vm) REQUIRES(host_lock) {
     GuestMemory& memory = vm.memory();
     Instant lapses_at = prolong_stop(host_, vm);
-    for (uint32_t first = 0; first < memory.pages() && !gave_way_; first += kChunkPages) {
+    for (uint32_t first = 0; first < memory.memory_pages() && !gave_way_; first += kChunkPages) {
       RETURN_IF_ERROR(add(memory, first));
       // The guest goes on by itself, so this is what shows that the fork is of one moment.
       if (host_.lock.now() >= lapses_at || !vm.stopped())
@@ -86,7 +86,7 @@ class Fork final : public Reclaimable {
 
  private:
   Status add(GuestMemory& memory, uint32_t first) {
-    std::vector<FrameId> frames(std::min(kChunkPages, memory.pages() - first));
+    std::vector<FrameId> frames(std::min(kChunkPages, memory.memory_pages() - first));
     memory.identify(PageNumber{first}, frames);
     for (uint32_t i = 0; i < frames.size(); ++i) {
       if (frames[i] != kPrivatePage) continue;

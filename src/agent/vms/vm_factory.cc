@@ -27,7 +27,7 @@ class VmBatch {
     if (!request_.has_clone_of())
       RETURN_IF_ERROR(check_sharable(first, "template " + request_.template_name()));
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
-      RETURN_IF_ERROR(add(first.pages(), [&](PageNumber page) { return first.identify(page); }));
+      RETURN_IF_ERROR(add(first.memory_pages(), [&](PageNumber page) { return first.identify(page); }));
       RETURN_IF_ERROR(vms_.back()->execution().inherit(vms_.front()->execution()));
     }
     RETURN_IF_ERROR(merge_pages());
@@ -114,11 +114,11 @@ class VmBatch {
             if (raw(page) % kSliceEntries == 0) {
               RETURN_IF_ERROR(renew());
               RETURN_IF_ERROR(
-                  memory.gather(page, std::min(kSliceEntries, memory.pages() - raw(page))));
+                  memory.gather(page, std::min(kSliceEntries, memory.memory_pages() - raw(page))));
             }
             return memory.share(page);
           };
-          RETURN_IF_ERROR(add(memory.pages(), share));
+          RETURN_IF_ERROR(add(memory.memory_pages(), share));
           RETURN_IF_ERROR(vms_.back()->execution().inherit(parent.execution()));
           return renew();
         });
@@ -141,7 +141,7 @@ class VmBatch {
       if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames(), pool.size());
       const MutablePageView frame = arena.write(*fresh);
       const FrameId model =
-          origin.identify(static_cast<PageNumber>(to_range(seed, origin.pages())));
+          origin.identify(static_cast<PageNumber>(to_range(seed, origin.memory_pages())));
       host_.lock.unlocked([&] {
         if (wanted.from_origin()) {
           copy_page(arena.read(model), frame.data());
@@ -154,7 +154,7 @@ class VmBatch {
     for (size_t i = 0; const api::CreateVmsRequest::Guest& guest : request_.guests()) {
       GuestMemory& memory = vms_[i++]->memory();
       for (int n = 0; n < guest.merged_pages_size(); ++n) {
-        if (n >= guest.merged_frames_size() || guest.merged_pages(n) >= memory.pages() ||
+        if (n >= guest.merged_frames_size() || guest.merged_pages(n) >= memory.memory_pages() ||
             guest.merged_frames(n) >= pool.size()) {
           return invalid("a merged page of {} is outside its memory or the pool", guest.name());
         }
@@ -209,7 +209,7 @@ class VmBatch {
   uint64_t private_pages() const REQUIRES(host_lock) {
     uint64_t pages = 0;
     for (const auto& vm : vms_) {
-      std::vector<FrameId> frames(vm->memory().pages());
+      std::vector<FrameId> frames(vm->memory().memory_pages());
       vm->memory().identify(PageNumber{0}, frames);
       pages += std::ranges::count(frames, kPrivatePage);
       host_.lock.yield();

@@ -142,6 +142,7 @@ void Lender::offer_together(std::vector<Staged> checkpoints) {
   for (Staged& checkpoint : checkpoints) {
     const GuestIndex guest = checkpoint.guest;
     if (!wanted(checkpoint)) continue;
+    if (checkpoint.replacement && checkpoint.replacement->failed()) checkpoint.replacement.reset();
     // The other lines may have died with a mortal guest's process, and then its copy here is no
     // use.
     if (!checkpoint.lines.empty() && checkpoint.restored != checkpoint.left &&

@@ -10,6 +10,16 @@
 
 namespace caravan {
 
+inline uint32_t memory_pages(const wire::Offer::Guest& guest) {
+  return guest.pages() - guest.disk().pages();
+}
+
+inline uint64_t written_blocks(const wire::Offer& offer) {
+  uint64_t blocks = 0;
+  for (const wire::Offer::Guest& guest : offer.guests()) blocks += guest.disk().written_pages();
+  return blocks;
+}
+
 // The VMs that move together.
 class Group : public PerGuest<std::shared_ptr<Vm>> {
  public:

@@ -25,8 +25,9 @@ Status check_room_for_templates(const wire::Offer& offer, FrameStore& store) {
 }  // namespace
 
 uint64_t Receiver::table_entries(const wire::Offer& offer) {
+  constexpr uint32_t kDiskPagesPerEntry = 8;  // They have only bits, until they are written.
   uint64_t entries = offer.share_numbers();
-  for (const wire::Offer::Guest& guest : offer.guests()) entries += guest.pages();
+  for (const wire::Offer::Guest& guest : offer.guests()) entries += memory_pages(guest) + guest.disk().pages() / kDiskPagesPerEntry;
   for (const wire::Offer::Template& offered : offer.templates()) entries += offered.pages();
   return entries;
 }
@@ -36,7 +37,8 @@ Status Receiver::validate(const wire::Offer& offer, Hypervisor& host) {
     return protocol_error("a group of {} VMs", offer.guests_size());
   }
   for (const wire::Offer::Guest& guest : offer.guests()) {
-    if (guest.pages() > kMaxGuestPages) return protocol_error("a VM of {} pages", guest.pages());
+    if (guest.disk().pages() > std::min(guest.pages(), GuestDisk::kMaxPages) ||
+ guest.disk().written_pages() > guest.disk().pages() || memory_pages(guest) > kMaxGuestPages) return protocol_error("a VM of {} pages", guest.pages());
     if (guest.secret().size() > Provenance::kSecretBytes) return protocol_error("a long secret");
   }
   for (const wire::Offer::Template& offered : offer.templates()) {
@@ -121,7 +123,7 @@ bool Receiver::mapped_by_kernel() const {
 Status Receiver::check_guests() {
   const uint64_t breaks = layout_ ? count_breaks() : 0;
   for (const wire::Offer::Guest& guest : offer_.guests()) {
-    const Arrival arrival{guest.boot(), guest.pages(), guest.mappings() + breaks};
+    const Arrival arrival{guest.boot(), memory_pages(guest), guest.mappings() + breaks};
     if (const Status fit = host_.backend().check_arrival(host_, arrival); !fit.ok())
       return error(fit.code(), "VM {}: {}", guest.name(), message_of(fit));
   }

@@ -41,7 +41,8 @@ bool Sender::survey_some() {
 
 void Sender::take_in(Survey survey) {
   const GuestIndex guest{surveyed_++};
-  private_pages_ += survey.backlog.size();
+  private_pages_ += survey.backlog.size() - survey.disk_pages;
+  disk_pages_.push_back(survey.disk_pages);
   mappings_.push_back(group_[guest]->memory().mapped_by_kernel() ? survey.breaks.count() + 1 : 0);
   backlogs_[guest] = std::move(survey.backlog);
   maps_of_.push_back(survey.maps.size());
@@ -55,13 +56,17 @@ void Sender::describe(wire::Offer& offer) const {
   for (size_t i = 0; const auto& vm : group_) {
     wire::Offer::Guest& guest = *offer.add_guests();
     overhead +=
-        vm->frames().pages_held() - std::min(vm->frames().pages_held(), vm->memory().pages());
+        vm->frames().pages_held() - std::min(vm->frames().pages_held(), vm->memory().memory_pages());
     guest.set_mappings(mappings_[i++]);
     guest.set_name(vm->name());
     guest.set_pages(vm->memory().pages());
     guest.set_boot(std::string(vm->execution().boot()));
     guest.set_paused(vm->paused());
     guest.set_secret(vm->provenance().secret.str());
+    if (vm->memory().disk_pages() == 0) continue;
+    guest.mutable_disk()->set_base_digest(vm->disk()->base_digest());
+    guest.mutable_disk()->set_pages(vm->memory().disk_pages());
+    guest.mutable_disk()->set_written_pages(disk_pages_[i - 1]);
   }
   const FramesLocked locked(store_);
   offer.mutable_templates()->Add(shares_.templates().begin(), shares_.templates().end());

@@ -101,7 +101,7 @@ class Sender {
   bool is_shared(GuestIndex guest, PageNumber page) const;
   uint32_t shares_left() const { return unsent_shares_.count(); }
   uint64_t frames_left() const;
-  uint64_t footprint() const { return shares_found_ + private_pages_; }
+  uint64_t footprint() const { return shares_found_ + private_pages_; }  // Without disks.
   Counts counts() const;
   Packer& packer() const { return *packer_; }
 
@@ -133,6 +133,7 @@ class Sender {
   std::deque<size_t> maps_of_;    // How many each guest has left. Empty once a link has been lost.
   std::vector<uint32_t> mapped_at_;  // The stamp of the last, for the guests before those.
   uint64_t private_pages_ = 0;
+  std::vector<uint32_t> disk_pages_;  // That each guest has written.
   uint64_t shares_found_ = 0;
 
   ShareMap shares_;

@@ -123,7 +123,7 @@ api::Host describe_host(const Host& host) {
     description.add_vms_set_aside(vm->name());
   for (const auto& [name, vm] : host.hypervisor.vms()) {
     if (!vm->is<copy_state::Saved>())
-      description.set_vm_pages(description.vm_pages() + vm->memory().pages());
+      description.set_vm_pages(description.vm_pages() + vm->memory().memory_pages());
   }
   description.set_pid(::getpid());
   return description;

@@ -16,7 +16,7 @@ add_subdirectory(proto)
 foreach(folder
     base base/accept base/json base/http base/sha256
     security
-    hypervisor/memory hypervisor
+    hypervisor/memory hypervisor/disk hypervisor
     hypervisor/process/abi hypervisor/process
     hypervisor/simulated/scenario hypervisor/simulated/guest hypervisor/simulated
     hypervisor/qemu/abi hypervisor/qemu/shim hypervisor/qemu/keeper hypervisor/qemu

@@ -18,6 +18,8 @@ struct QemuFlags {
   std::string accelerator;
   std::string cpu;
   uint32_t cpus = 1;
+  std::string disk;
+  std::string user_data;
 };
 
 // Gives --qemu itself.

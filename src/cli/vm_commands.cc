@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/disk_commands.h"
 #include "cli/flags.h"
 #include "cli/views/table.h"
 #include "cli/views/views.h"
@@ -399,6 +400,7 @@ void add_vm_commands(Program& program) {
   deletion.add_flag("--force", flags.force, "Remove the record of a VM whose host does not answer");
   add_revive_and_discard(program, group);
   add_console_command(program, group);
+  add_disk_commands(program, group);
 }
 
 }  // namespace caravan

@@ -11,11 +11,11 @@
 #include "hypervisor/console.h"
 #include "hypervisor/execution.h"
 #include "hypervisor/frame_account.h"
+#include "hypervisor/guest_disk.h"
 #include "hypervisor/guest_memory.h"
 #include "hypervisor/lending.h"
 #include "hypervisor/metadata.h"
 #include "hypervisor/output.h"
-#include "hypervisor/guest_disk.h"
 
 namespace caravan {
 
@@ -51,7 +51,7 @@ struct GuestSpec {
   std::string boot;
   Standing standing;                   // A guest that is kArriving starts without a lease.
   Reservation* reservation = nullptr;  // For its overhead, if that has been set aside.
-  bool powered_off = false;  // It takes no memory until GuestDisk::power_on.
+  bool powered_off = false;            // It takes no memory until GuestDisk::power_on.
 };
 
 // What an operator asks of a new VM. Each kind of guest heeds a part of it, and refuses the rest.

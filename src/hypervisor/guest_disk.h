@@ -30,6 +30,8 @@ class GuestDisk {
   virtual void defer_flushes() = 0;
   // Makes all that has been written durable. It blocks, and needs no lock.
   virtual Status flush() = 0;
+  // Likewise, for one that has no process: finishes what a power cut has left half done.
+  virtual Status recover() = 0;
 
   // For a guest that was made `powered_off`, before its launch. It will boot by its firmware.
   virtual Status power_on() = 0;

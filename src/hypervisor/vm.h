@@ -85,7 +85,8 @@ class Vm {
   Provenance& provenance() const { return instance_->provenance(); }
   Execution& execution() const { return execution_; }
   GuestMemory& memory() const { return *memory_; }
-  // Whether that has its GuestMemory::disk_pages, as at first. A save leaves the disk where it is.
+  // Whether that has its GuestMemory::disk_pages, as at first and in any migration. A save leaves
+  // the disk where it is.
   void show_disk(bool shown) {
     memory_ = shown ? &instance_->memory_and_disk() : &instance_->memory();
   }
@@ -129,7 +130,9 @@ class Vm {
   // another.
   bool outlives_process() const { return (is_away() || awaits_process) && !mortal(); }
   bool mortal() const { return !execution_.memory_outlives_process(); }
-  bool whole() const { return alive() || outlives_process() || is<copy_state::Saved>() || powered_off(); }
+  bool whole() const {
+    return alive() || outlives_process() || is<copy_state::Saved>() || powered_off();
+  }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
   // It cannot touch memory, though if it was killed, it may have left a page half written.

@@ -59,7 +59,8 @@ void Exporter::send_offer() {
     vm.sample(source_.now());  // It may have begun to run since the host last looked.
     const uint32_t blocks = offer_.guests(static_cast<int>(guest)).disk().written_pages();
     guests_[guest].private_pages = pages_left(guest) - blocks;
-    guests_[guest].once_shared = vm.memory().memory_pages() + blocks - pages_left(guest) + vm.splits();
+    guests_[guest].once_shared =
+        vm.memory().memory_pages() + blocks - pages_left(guest) + vm.splits();
     situation_.guests[guest].pages = vm.memory().memory_pages() + blocks;
     situation_.heavy |= vm.heavy();
     *offer_.add_growth() = growth(guest);

@@ -34,8 +34,8 @@ void Importer::describe_room(wire::Capacity& capacity) const {
   capacity.clear_residents();
   for (const auto& [name, vm] : host_.vms()) {
     if (vm->metadata().standing != Standing::kResident) continue;
-    if (const auto growth =
-            policy::growth_of_resident(vm->splits_per_s(), vm->splits(), vm->memory().memory_pages()))
+    if (const auto growth = policy::growth_of_resident(vm->splits_per_s(), vm->splits(),
+                                                       vm->memory().memory_pages()))
       *capacity.add_residents() = *growth;
   }
 }

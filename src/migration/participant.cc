@@ -195,6 +195,7 @@ void Participant::check_disks() {
 }
 
 void Participant::enlist(std::shared_ptr<Vm> vm) {
+  vm->show_disk(true);
   vm->observer = this;
   vm->activity = Activity::kMigrating;
   vm->metadata().route = route_of(terms().source, terms().destination);

@@ -306,7 +306,8 @@ void Report::describe_guests(Migration& status) const {
     if (source_.group()[guest]->metadata().quarantined)
       status.add_quarantined_vms(source_.terms().name(guest));
     if (lender_.audited(guest))
-      status.set_pages_verified(status.pages_verified() + source_.group()[guest]->memory().memory_pages());
+      status.set_pages_verified(status.pages_verified() +
+                                source_.group()[guest]->memory().memory_pages());
     if (source_.finished() || (!exporter_.admitted() && !unconfirmed)) continue;
 
     Shown& shown = *status.add_guests();

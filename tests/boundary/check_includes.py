@@ -9,7 +9,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 PROCESS = "src/hypervisor/process/"
 BACKENDS = (PROCESS, "src/hypervisor/simulated/", "src/hypervisor/qemu/")
-AGENT = tuple(f"src/agent/{name}/" for name in ("drain", "host", "migrations", "templates", "vms"))
+AGENT = tuple(
+    f"src/agent/{name}/" for name in ("disks", "drain", "host", "migrations", "templates", "vms")
+)
 INSIDES = tuple(
     f"{PROCESS}abi/{name}.h"
     for name in ("control_block", "dirty_log", "gate", "guest_region", "page_table", "read_set")

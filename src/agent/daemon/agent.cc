@@ -8,6 +8,7 @@
 
 #include "agent/daemon/badge.h"
 #include "agent/daemon/cap.h"
+#include "agent/daemon/disk_stream.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/native/memo_file.h"
 #include "agent/daemon/native/native_folder.h"
@@ -208,7 +209,7 @@ Residents residents_of(HostLock& lock, Hypervisor& hypervisor) {
   const Locked locked(lock);
   Residents residents;
   for (const auto& [name, vm] : hypervisor.vms()) {
-    if (vm->saved) continue;  // A file may have been copied.
+    if (vm->saved || vm->powered_off()) continue;  // A file may have been copied.
     const Metadata& metadata = vm->metadata();
     const bool own =
         metadata.standing == Standing::kResident || metadata.standing == Standing::kLent;
@@ -494,6 +495,9 @@ Status run_agent(const AgentOptions& options) {
   }
   start_thread([&] { processes.serve(hypervisor); });
   resume_guests_without_leave(platform, lock, hypervisor);
+  VmDisks disks(lock, hypervisor, options.state_dir, options.name, qemu::base_named_by);
+  disks.arrivals().fetch_base = std::bind_front(fetch_base, std::cref(tls));
+  disks.load();
   Rivals rivals(peer_of(record), lock, hypervisor, registry, tls);
   ports.open_for(rivals);
   start_thread([&] { rivals.keep_watch(); });
@@ -510,6 +514,7 @@ Status run_agent(const AgentOptions& options) {
             &unmade,
             [&] { return state_folder.check_alone(); },
             [&, program = guest_program()] { return check_program(options.name, program); }};
+  host.disks = &disks;
   Migrations migrations(host, [&](const api::Migration& status) {
     events.note_ending(status);
     scrub_if_audit_failed(host, events, status);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "agent/disks/vm_disks.h"
 #include "base/own_address.h"
 #include "base/random.h"
 #include "base/socket.h"
@@ -154,6 +155,15 @@ Status confirm_machine(HostRegistry& registry, const AgentOptions& options,
   if (std::ranges::any_of(vms, is_here) ||
       (migrations.empty() && std::ranges::all_of(vms, has_come_back)))
     return ok();
+  // Disks do not show whose machine this is, since a folder can be copied.
+  const std::filesystem::path disks = VmDisks::folder_in(options.state_dir, options.name);
+  if (std::error_code missing; !is_empty(disks, missing) && !missing) {
+    return error(Code::kAlreadyExists,
+                 "host '{0}' is another machine, at {1}, where its VMs may be running; if it is "
+                 "this machine, give it that address too until the agent has started, since "
+                 "deleting the host would delete the disks in {2}",
+                 options.name, last->ip(), disks.string());
+  }
   // The deletion of the host could end the guests that are here.
   if (!residents.empty()) {
     return error(Code::kAlreadyExists,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/daemon/disk_keeper.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/daemon/template_keeper.h"
 #include "agent/drain/drains.h"
@@ -23,7 +24,7 @@ struct Parts {
         template_reports(host, templates, loop),
         exchange(host, templates, tls) {
     const Locked locked(host.lock);
-    host.parts = {&saves, &template_keeper};
+    host.parts = {&saves, &template_keeper, &disk_keeper};
   }
 
   Host& host;
@@ -34,6 +35,7 @@ struct Parts {
   TemplateExchange exchange;
   Drains drains{host, migrations, saves};
   TemplateKeeper template_keeper{host, templates, template_reports, exchange};
+  DiskKeeper disk_keeper{host, templates};
 };
 
 }  // namespace caravan

@@ -3,8 +3,11 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include "agent/daemon/disk_stream.h"
 #include "agent/daemon/emptiness.h"
 #include "agent/daemon/reports/describe.h"
+#include "agent/disks/disk_export.h"
+#include "agent/disks/power.h"
 #include "agent/vms/census.h"
 #include "agent/vms/console.h"
 #include "agent/vms/dump.h"
@@ -172,6 +175,19 @@ auto Service::record_repairs(const Context* context, Call call) const {
   return outcome;
 }
 
+template <typename Chunk, typename Send>
+grpc::Status Service::download(Context* context, const Deed& deed, Writer<Chunk>* writer,
+                               Send send) const {
+  bool begun = false;
+  const auto write = [&](const Chunk& chunk) {
+    if (!std::exchange(begun, true)) record(context, deed, {});  // The agent may not see its end.
+    return writer->Write(chunk);
+  };
+  const grpc::Status outcome =
+      serve(context, [&] { return after_dry_runs(context, [&] { return send(write); }); });
+  return begun && outcome.ok() ? outcome : record(context, deed, outcome);
+}
+
 std::string Service::caller(const Context* context) const {
   return calling_operator(security_, *context);
 }
@@ -269,10 +285,16 @@ grpc::Status Service::CreateTemplate(Context* context,
                                      grpc::ServerReader<api::TemplatePiece>* reader,
                                      api::Template* reply) {
   std::string name;
-  const grpc::Status outcome = serve(context, reply, [&] {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Template> {
+    const auto read = [&](api::TemplatePiece& piece) { return reader->Read(&piece); };
+    std::optional<api::TemplatePiece> first;
+    if (!read(first.emplace())) return invalid("a template needs a header");
+    name = first->header().name();
+    ASSIGN_OR_RETURN(const disk::Bases::Hold disk,
+                     take_uploaded_disk(host_->disks->bases(), first->header(), read));
     return templates_->create([&](api::TemplatePiece& piece) {
-      if (!reader->Read(&piece)) return false;
-      if (name.empty()) name = piece.header().name();
+      if (!first) return read(piece);
+      piece = *std::exchange(first, {});
       return true;
     });
   });
@@ -424,23 +446,31 @@ grpc::Status Service::CheckDeletion(Context* context, const api::Names* request,
 
 grpc::Status Service::DeleteVms(Context* context, const api::VmOrder* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
-    return after_dry_runs(context, [&] { return delete_vms(*host_, *request); });
+    RETURN_IF_ERROR(after_dry_runs(context, [&] { return delete_vms(*host_, *request); }));
+    host_->disks->tend();
+    return ok();
   });
   return record(context, {"delete", listed(request->names())}, outcome);
 }
 
+grpc::Status Service::SwitchPower(Context* context, const api::PowerOrder* request, api::Empty*) {
+  const grpc::Status outcome = serve_in_order(
+      context, {request->names().begin(), request->names().end()},
+      [&] { return after_dry_runs(context, [&] { return switch_power(*host_, *request); }); });
+  const char* const action = !request->on() ? "stop" : request->off() ? "reboot" : "start";
+  return record(context, {action, listed(request->names())}, outcome);
+}
+
+grpc::Status Service::ExportDisk(Context* context, const api::Name* request,
+                                 Writer<api::DiskChunk>* writer) {
+  return download(context, {"export", "VM " + request->name()}, writer,
+                  [&](const auto& write) { return export_disk(*host_, request->name(), write); });
+}
+
 grpc::Status Service::DumpVm(Context* context, const api::Name* request,
                              Writer<api::Chunk>* writer) {
-  const Deed deed{"dump", "VM " + request->name()};
-  bool begun = false;
-  const auto write = [&](const api::Chunk& chunk) {
-    if (!std::exchange(begun, true)) record(context, deed, {});  // The agent may not see its end.
-    return writer->Write(chunk);
-  };
-  const grpc::Status outcome = serve(context, [&] {
-    return after_dry_runs(context, [&] { return dump_vm(*host_, request->name(), write); });
-  });
-  return begun && outcome.ok() ? outcome : record(context, deed, outcome);
+  return download(context, {"dump", "VM " + request->name()}, writer,
+                  [&](const auto& write) { return dump_vm(*host_, request->name(), write); });
 }
 
 grpc::Status Service::GetPageMap(Context* context, const api::Name* request,

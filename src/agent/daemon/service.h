@@ -72,6 +72,8 @@ class Service final : public api::Agent::Service {
   grpc::Status UndoOrder(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status CheckDeletion(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DeleteVms(Context*, const api::VmOrder*, api::Empty*) override;
+  grpc::Status SwitchPower(Context*, const api::PowerOrder*, api::Empty*) override;
+  grpc::Status ExportDisk(Context*, const api::Name*, Writer<api::DiskChunk>*) override;
   grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status GetPageMap(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status OpenConsole(
@@ -106,6 +108,9 @@ class Service final : public api::Agent::Service {
   // For a call that reads the templates' files, and so may write some again.
   template <typename Call>
   auto record_repairs(const Context* context, Call call) const;
+  // Serves and records a call in which `send` streams what a VM holds.
+  template <typename Chunk, typename Send>
+  grpc::Status download(Context* context, const Deed& deed, Writer<Chunk>* writer, Send send) const;
   std::string caller(const Context* context) const;
   // The deed's `what` begins with words of ours, so that a caller cannot add fields to the log.
   grpc::Status record(const Context* context, Deed deed, grpc::Status outcome) const;

@@ -156,9 +156,9 @@ Result<Fetched> TemplateExchange::fetch_from(const records::Host& holder, Templa
 
 Status TemplateExchange::serve(Caller caller) {
   if (!take_place(caller.hello.source()))
-    return send_template(templates_, *caller.stream, /*busy=*/true);
+    return send_template(host_, templates_, *caller.stream, /*busy=*/true);
   host_.platform.spawn("template", [this, fetcher = std::make_shared<Caller>(std::move(caller))] {
-    const Status sent = send_template(templates_, *fetcher->stream, /*busy=*/false);
+    const Status sent = send_template(host_, templates_, *fetcher->stream, /*busy=*/false);
     if (!sent.ok())
       spdlog::warn("cannot send a template to {}: {}", fetcher->hello.source(), message_of(sent));
     const MutexLock lock(mutex_);

@@ -4,9 +4,11 @@
 #include <bit>
 #include <thread>
 
+#include "agent/daemon/disk_stream.h"
+#include "agent/daemon/paced_writer.h"
+#include "agent/disks/vm_disks.h"
 #include "agent/templates/template_file.h"
 #include "migration/protocol/timing.h"
-#include "migration/transport/pacer.h"
 #include "proto/templates.pb.h"
 
 namespace caravan {
@@ -30,9 +32,7 @@ bool is_zeros(std::span<const std::byte> page) {
 class PageSender {
  public:
   PageSender(Stream& stream, const wire::TemplateRequest& request)
-      : stream_(stream), present_(request.present()), pacer_(request.bandwidth_bits_per_s()) {
-    pacer_.note_backlog(true);
-  }
+      : writer_(stream, request.bandwidth_bits_per_s()), present_(request.present()) {}
 
   Status send_all(TemplateImage& image, uint32_t pages) {
     if (!fits_bits(present_, pages))
@@ -55,18 +55,11 @@ class PageSender {
       header.set_sent(header.sent() | 1U << i);
       payload_.insert(payload_.end(), page.begin(), page.end());
     }
-    const auto packed = payload_.empty() ? std::nullopt : compressor_.compress(payload_);
-    const std::span<const std::byte> bytes = packed.value_or(payload_);
-    std::this_thread::sleep_for(pacer_.debt(Clock::now()));
-    pacer_.charge(bytes.size(), Clock::now());
-    RETURN_IF_ERROR(stream_.write(header, bytes, packed.has_value()));
-    return stream_.flush();
+    return writer_.write(header, payload_);
   }
 
-  Stream& stream_;
+  PacedWriter writer_;
   const std::string& present_;
-  Pacer pacer_;
-  Compressor compressor_;
   std::vector<std::byte> payload_;
   uint32_t next_page_ = 0;
 };
@@ -180,6 +173,10 @@ Result<Fetched> receive_template(Host& host, Templates& templates, const Templat
     label.mutable_header()->mutable_generated()->set_zero_fraction(
         theirs.generated().zero_fraction());
   }
+  label.mutable_header()->set_disk_digest(reply.label().header().disk_digest());
+  label.mutable_header()->set_disk_bytes(reply.label().header().disk_bytes());
+  ASSIGN_OR_RETURN(const disk::Bases::Hold disk,
+                   fetch_disk(host.disks->bases(), label.header(), *stream, order.called_off));
   Payload payload;
   TemplateImage image(label.header(), [&](uint32_t page, std::string& slice) {
     if (order.called_off()) return error(Code::kCancelled, "the copy was called off");
@@ -193,11 +190,11 @@ Result<Fetched> receive_template(Host& host, Templates& templates, const Templat
   return templates.import_copy(label, image);
 }
 
-Status send_template(Templates& templates, Stream& stream, bool busy) {
+Status send_template(Host& host, Templates& templates, Stream& stream, bool busy) {
   wire::TemplateRequest request;
   Payload unused;  // Without one, only a short message would be read.
   RETURN_IF_ERROR(stream.read(request, &unused));
-  RETURN_IF_ERROR(check_name("template", request.name()));
+  if (request.base_digest().empty()) RETURN_IF_ERROR(check_name("template", request.name()));
   RETURN_IF_ERROR(check_bandwidth(request.bandwidth_bits_per_s()));
   wire::TemplateReply reply;
   if (busy) {
@@ -206,12 +203,15 @@ Status send_template(Templates& templates, Stream& stream, bool busy) {
                                               : reply.set_busy(true);
     return say(stream, reply);
   }
+  if (!request.base_digest().empty()) return send_base(host, request, stream);
   if (request.only_check()) return send_verdict(templates, stream, request);
   Status sent = templates.export_copy(
       request.name(), request.digest(), [&](const api::TemplateFile& label, TemplateImage& image) {
         *reply.mutable_label() = label;
         if (!request.takes_recipe()) reply.mutable_label()->mutable_header()->clear_generated();
         RETURN_IF_ERROR(say(stream, reply));
+        RETURN_IF_ERROR(
+            send_disk(host.disks->bases(), label.header(), stream, request.bandwidth_bits_per_s()));
         if (reply.label().header().has_generated()) return ok();
         return PageSender(stream, request).send_all(image, identity_of(label).pages);
       });

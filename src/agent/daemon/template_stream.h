@@ -27,7 +27,7 @@ Result<Fetched> receive_template(Host& host, Templates& templates, const Templat
                                  const Peer& holder, const TlsContext& tls);
 
 // The holder's end.
-Status send_template(Templates& templates, Stream& stream, bool busy);
+Status send_template(Host& host, Templates& templates, Stream& stream, bool busy);
 
 // OK only if `holder` has just read its file, and found those bytes.
 Status ask_to_vouch(const std::string& self, const Peer& holder, const records::Template& record,

@@ -48,7 +48,7 @@ struct Host {
   std::set<uint64_t> ended GUARDED_BY(host_lock);    // Deleted VMs whose tombstones can go, by uid.
   Reconciler* reconciler = nullptr;                  // From before it takes commands.
   std::vector<Part*> parts GUARDED_BY(host_lock);    // Likewise.
-  VmDisks* disks = nullptr;  // A simulated host has none.
+  VmDisks* disks = nullptr;                          // A simulated host has none.
 
   FrameStore& frame_store = hypervisor.store();  // It has a lock of its own.
   std::unique_ptr<Workers> workers = std::make_unique<Workers>(platform, lock);

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "agent/disks/arriving_disks.h"
 #include "agent/migrations/settlement.h"
 #include "agent/vms/quarantine.h"
 #include "base/json/json.h"
@@ -88,6 +89,8 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   if (!fetched) return hang_up(*link);
   Destination::Ticket& ticket = *fetched;
   ticket.source_incarnation = hello.source_incarnation();
+  if (host_.disks != nullptr)
+    ticket.disks = std::make_shared<ArrivingDisks>(host_, ticket, hello.bandwidth_bits_per_s());
   // Only a migration that the registry has is worth waiting for.
   if (record_)
     ticket.resume_within = std::min<uint64_t>(hello.resume_within_ms(), kLongestWait / 1ms) * 1ms;

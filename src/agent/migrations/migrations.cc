@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "agent/disks/vm_disks.h"
 #include "agent/migrations/arrived.h"
 #include "agent/migrations/migration_options.h"
 #include "agent/vms/quarantine.h"
@@ -77,6 +78,11 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   RETURN_IF_ERROR(host_.check_not_stopping());
   if (find(status.id()).ok()) return id_taken(status.id());
   ASSIGN_OR_RETURN(Group group, choose_group(request, terms.in_order));
+  if (std::ranges::any_of(group, &Vm::powered_off)) {
+    const Status prepared = host_.disks->prepare_stopped(group);
+    ASSIGN_OR_RETURN(group, choose_group(request, terms.in_order));
+    RETURN_IF_ERROR(prepared);
+  }
   if (group.empty()) {
     locked.unlock();
     return drain_nothing(std::move(status), request);

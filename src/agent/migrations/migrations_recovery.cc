@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "agent/disks/disk_custody.h"
 #include "agent/migrations/migrations.h"
 #include "agent/vms/quarantine.h"
 
@@ -35,6 +36,7 @@ Result<std::vector<MigrationEntry>> read_all(HostRegistry& registry,
 // Everything that can fail comes first, because a failure is followed by another attempt, and no
 // migration may be taken up twice.
 Status Migrations::recover() {
+  RETURN_IF_ERROR(claim_moved_disks(host_));
   ASSIGN_OR_RETURN(const std::vector<std::string> open, host_.registry.open_ids());
   std::set<std::string> ids(open.begin(), open.end());
   std::vector<records::Vm> unborn;

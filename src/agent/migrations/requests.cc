@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "agent/disks/disk_custody.h"
 #include "agent/host/fault_points.h"
 
 namespace caravan {
@@ -194,7 +195,8 @@ class Answerer {
 
 Result<Event> answer(const Request& request, Host& host, const records::Migration& whole,
                      const Terms& terms) {
-  return std::visit(Answerer(host, whole, terms), request);
+  return with_disks_secured(host, request, whole.status().id(), terms,
+                            [&] { return std::visit(Answerer(host, whole, terms), request); });
 }
 
 }  // namespace caravan

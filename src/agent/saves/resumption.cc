@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "agent/disks/vm_disks.h"
 #include "agent/saves/save_loader.h"
 #include "agent/vms/vms.h"
 #include "base/batches.h"
@@ -93,6 +94,10 @@ Result<Resumption::Places> Resumption::clear(const Places& places) {
       continue;
     }
     if (std::exchange(vm.metadata().epoch, epoch) < epoch) outdated.push_back(place);
+    if (vm.disk() != nullptr && !host_.disks->has_stamp(vm, group_.id_)) {
+      group_.condemn({place}, Condition::kDamaged, "its disk is not as it was saved");
+      continue;
+    }
     cleared.push_back(place);
   }
   group_.condemn(outdated, Condition::kSpent, "its save has been resumed before");
@@ -162,6 +167,11 @@ Status Resumption::release(const Places& places) {
   // The epochs guard the save without it, so a disk that has turned read-only stops no VM.
   if (const Status marked = group_.mark(places, SaveFile::kSpent); !marked.ok())
     spdlog::warn("save={} {}", group_.id_, message_of(marked));
+
+  for (const int place : places) {
+    if (const Vm& vm = group_.vm_at(place); vm.disk() != nullptr)
+      host_.disks->make_lasting(vm).IgnoreError();  // With its new epoch. It will be tried again.
+  }
 
   std::vector<SaveNote> notes;
   for (const int place : places) {

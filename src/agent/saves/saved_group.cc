@@ -1,4 +1,5 @@
 #include "agent/saves/saved_group.h"
+#include "agent/disks/vm_disks.h"
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
@@ -12,6 +13,11 @@ using Condition = SaveNote::Condition;
 bool awaits(const Vm& vm, const saved::Roster::Guest& known) {
   return vm.is<copy_state::Saved>() && !vm.saved && raw(vm.metadata().id) == known.uid() &&
          raw(vm.metadata().epoch) == known.epoch();
+}
+
+// Its save will not resume by itself, but it can boot.
+bool is_only_a_disk(const Vm& vm) {
+  return vm.disk() != nullptr && vm.idle() && vm.saved->condition != Condition::kSound;
 }
 
 }  // namespace
@@ -66,7 +72,8 @@ Status SavedGroup::take_on(int place) {
     // Only the registry knows which of two namesakes has been deleted.
     member.waiting = here->saved && (!same || (older && here->activity == Activity::kResuming));
     if (member.waiting) return error(Code::kAlreadyExists, "another save has one of that name");
-    if (!older && !awaits(*here, known)) return ok();
+    const bool only_disk = same && here->disk() != nullptr && host_.disks->awaits_save(*here, id_);
+    if (!older && !only_disk && !awaits(*here, known)) return ok();
     member.vm = here;
   }
   const bool unused = marks_[place] == SaveFile::kUnused;
@@ -99,6 +106,8 @@ Status SavedGroup::replace(int place, Epoch epoch, SaveNote note, Reservation* a
   vm->provenance().secret = known.secret();
   vm->provenance().template_name = known.template_name();
   vm->set_paused(known.paused());
+  vm->show_disk(false);
+  if (vm->disk() != nullptr) host_.disks->rebind(vm);
   return ok();
 }
 
@@ -163,6 +172,8 @@ bool SavedGroup::tend() {
   Places gone;
   for (int place = 0; place < std::ssize(members_); ++place) {
     if (members_[place].waiting) take_on(place).IgnoreError();
+    if (is_saved(place) && is_only_a_disk(vm_at(place)))
+      host_.disks->forget_save(vm_at(place)).IgnoreError();
     if (members_[place].waiting || is_saved(place)) continue;
     members_[place] = {};
     gone.push_back(place);

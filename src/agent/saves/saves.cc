@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "agent/disks/vm_disks.h"
 #include "base/batches.h"
 
 namespace caravan {
@@ -130,8 +131,11 @@ Status Saves::commit(const std::string& id, std::span<const std::shared_ptr<Vm>>
   for (const auto& vm : guests) vm->become(copy_state::Saved{});
   const std::string file = SavedGroup::file_of(id);
   Status committed;
+  for (const auto& vm : guests) {
+    if (committed.ok() && vm->disk() != nullptr) committed = host_.disks->stamp(*vm, id);
+  }
   host_.lock.unlocked([&] {
-    committed = site_.folder.rename(draft_of(id), file);
+    if (committed.ok()) committed = site_.folder.rename(draft_of(id), file);
     if (committed.ok()) committed = site_.folder.sync();
   });
   if (committed.ok()) committed = take_on(id);
@@ -159,6 +163,7 @@ void Saves::keep_saved(std::optional<Duration> after) {
 }
 
 bool Saves::is_safe(const Vm& vm) const {
+  if (vm.powered_off() && vm.is_idle_resident()) return true;
   return vm.is<copy_state::Saved>() && vm.activity != Activity::kSaving &&
          vm.activity != Activity::kResuming && host_.lock.now() < resume_at_;
 }

@@ -63,10 +63,12 @@ class Saving {
   Status choose_group() REQUIRES(host_lock) {
     for (const std::string& name : order_.vms) {
       ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host_.idle(name));
+      if (vm->powered_off() && vm->is<copy_state::Resident>()) continue;  // It is all on disk.
       if (!vm->alive() || !vm->is<copy_state::Resident>()) {
         return error(Code::kFailedPrecondition,
                      "VM {0} cannot be saved just now; see `caravan vm show {0}`", name);
       }
+      vm->show_disk(false);
       group_.push_back(vm);
     }
     return ok();
@@ -143,11 +145,12 @@ class Saving {
   std::string culprit_;
 };
 
-bool is_ready(const Vm& vm) { return vm.is_idle_resident() && vm.alive(); }
+bool is_ready(const Vm& vm) { return vm.is_idle_resident() && vm.alive() && !vm.powered_off(); }
 
 // A command or a migration has it, and may yet leave it here.
 bool is_busy(const Vm& vm) REQUIRES(host_lock) {
-  return !vm.saved && !vm.is<copy_state::Arriving>() && !is_ready(vm) && !is_quarantined(vm);
+  return !vm.saved && !vm.is<copy_state::Arriving>() && !is_ready(vm) && !is_quarantined(vm) &&
+         !vm.powered_off();
 }
 
 // It tries again without a VM that was to blame, then with the guests stopped, which needs the
@@ -200,7 +203,8 @@ void save_all_that_can_be(Saves& saves) {
         Duration::max());
   }
   const Names left = names_of(host.hypervisor.select([](const Vm& vm) {
-    return vm.whole() && !vm.saved && !vm.is<copy_state::Arriving, copy_state::Saved>();
+    return vm.whole() && !vm.saved && !vm.powered_off() &&
+           !vm.is<copy_state::Arriving, copy_state::Saved>();
   }));
   if (left.empty()) return;
   const std::string what = fmt::format("VMs {}", fmt::join(left, ","));

@@ -106,7 +106,13 @@ class Batch {
 
 }  // namespace
 
+std::optional<disk::Base> disk_of(const TemplateHeader& header) {
+  if (header.disk_digest().empty()) return std::nullopt;
+  return disk::Base{header.disk_digest(), header.disk_bytes()};
+}
+
 Status check_header(const TemplateHeader& header) {
+  if (const std::optional<disk::Base> base = disk_of(header)) RETURN_IF_ERROR(base->check());
   RETURN_IF_ERROR(check_name("template", header.name()));
   if (header.pages() == 0 || header.pages() > kMaxGuestPages) {
     return invalid("a template has 1 to {} pages, not {}", kMaxGuestPages, header.pages());

@@ -8,6 +8,7 @@
 
 #include "agent/host/host.h"
 #include "base/sha256/sha256.h"
+#include "hypervisor/disk/base.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {
@@ -15,6 +16,7 @@ namespace caravan {
 using TemplateHeader = api::TemplatePiece::Header;
 
 Status check_header(const TemplateHeader& header);
+std::optional<disk::Base> disk_of(const TemplateHeader& header);
 
 // Gives the bytes a slice at a time, and takes their digest as it goes. Use it without the lock.
 class TemplateImage {

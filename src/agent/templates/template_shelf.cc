@@ -5,12 +5,24 @@
 #include <algorithm>
 #include <ranges>
 
+#include "agent/disks/vm_disks.h"
 #include "agent/templates/template_scrub.h"
 
 namespace caravan {
 namespace {
 
 using State = TemplateFile::State;
+
+bool has_base(Host& host, const api::TemplateFile& label) {
+  const std::optional<disk::Base> base = disk_of(label.header());
+  return !base || host.disks->bases().has(*base);
+}
+
+Status check_base(Host& host, const api::TemplateFile& label,
+                  const std::function<Status()>& progress) {
+  const std::optional<disk::Base> base = disk_of(label.header());
+  return base ? host.disks->bases().check(*base, progress) : ok();
+}
 
 }  // namespace
 
@@ -112,6 +124,13 @@ std::vector<std::string> TemplateShelf::digests() const {
   return digests;
 }
 
+std::set<std::string> TemplateShelf::disks() const {
+  std::set<std::string> disks;
+  for (const auto& [digest, file] : files_) disks.insert(file.label.header().disk_digest());
+  disks.erase("");
+  return disks;
+}
+
 // The hold is one reference to each frame.
 bool TemplateShelf::is_mapped() const {
   if (entry() == nullptr) return false;
@@ -195,6 +214,8 @@ void TemplateShelf::expect(const records::Template& copy) {
 }
 
 Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames) {
+  if (host_.disks != nullptr && host_.disks->base_of(frames) != disk_of(label.header()))
+    return error(Code::kDataLoss, "template {} has come without the disk that it names", name_);
   ASSIGN_OR_RETURN(const TemplateFile file, without_lock(host_, [&]() -> Result<TemplateFile> {
                      RETURN_IF_ERROR(folder_.forget_removal(name_));
                      return write_template_file(folder_, label, host_.store().arena(), frames);
@@ -213,7 +234,7 @@ void TemplateShelf::load(const std::string& digest) {
   Status loaded = read_template_in(host_, file.label, image, frames);
   if (loaded.ok()) loaded = install_template(host_, identity_of(file.label), frames);
   if (loaded.ok()) {
-    files_.at(digest).state = State::kSound;
+    files_.at(digest).state = disk_of(file.label.header()) ? State::kUnchecked : State::kSound;
     files_.at(digest).problem.clear();
   } else if (absl::IsResourceExhausted(loaded)) {
     note_problem(digest, "it is on disk only, until it is needed and the host has room for it");
@@ -288,7 +309,8 @@ bool TemplateShelf::needs_repair() {
   return without_lock(host_, [this, files = files_] {
     return std::ranges::any_of(files, [&](const auto& each) {
       const TemplateFile& file = each.second;
-      return file.state != State::kSound || !glance_at_template_file(folder_, file).ok();
+      return file.state != State::kSound || !glance_at_template_file(folder_, file).ok() ||
+             !has_base(host_, file.label);
     });
   });
 }
@@ -338,7 +360,8 @@ void TemplateShelf::read_ahead() {
   Reading reading{.at = host_.lock.now()};
   const bool matches = without_lock(host_, [&] {
     reading.version = folder_.version(file->name);
-    return file_matches_frames(host_, folder_, *file, frames);
+    return file_matches_frames(host_, folder_, *file, frames) &&
+           check_base(host_, file->label, ok).ok();
   });
   if (matches) read_ahead_ = std::move(reading);
 }
@@ -351,7 +374,7 @@ bool TemplateShelf::is_saved() {
   if (file && earlier && !earlier->version.empty() &&
       host_.lock.now() - earlier->at < kLongestDrain && without_lock(host_, [&] {
         return folder_.uncache(file->name).ok() && glance_at_template_file(folder_, *file).ok() &&
-               folder_.version(file->name) == earlier->version;
+               folder_.version(file->name) == earlier->version && has_base(host_, file->label);
       }))
     return true;
   read_ahead();
@@ -364,12 +387,24 @@ api::TemplateFile TemplateShelf::plain_label(const TemplateIdentity& identity) c
   api::TemplateFile label = file != files_.end() ? file->second.label : api::TemplateFile();
   label.MergeFrom(label_of(identity));
   label.mutable_header()->clear_generated();
+  if (const auto base =
+          host_.disks != nullptr ? host_.disks->base_of(entry()->frames.slots()) : std::nullopt) {
+    label.mutable_header()->set_disk_digest(base->digest);
+    label.mutable_header()->set_disk_bytes(base->bytes);
+  }
   return label;
 }
 
 // Nobody else changes the shelf, so the template stays held, and its frames as they are.
 Status TemplateShelf::write_from_memory() {
   const api::TemplateFile label = plain_label(entry()->identity);
+  // Memory has nothing to mend a disk from. So the copy is let go, and the next use fetches one.
+  Status base = without_lock(host_, [&] { return check_base(host_, label, ok); });
+  if (absl::IsDataLoss(base)) {
+    release();
+    return ok();
+  }
+  RETURN_IF_ERROR(base);
   const std::span<const FrameId> frames = entry()->frames.slots();
   TemplateImage image = template_image_of(host_, frames);
   RETURN_IF_ERROR(without_lock(host_, [&] { return check_digest(image, label.digest()); }));
@@ -382,7 +417,10 @@ Status TemplateShelf::write_from_memory() {
 Status TemplateShelf::read_through(const std::string& digest,
                                    const std::function<Status()>& progress) {
   const TemplateFile file = files_.at(digest);
-  Status read = without_lock(host_, [&] { return check_template_file(folder_, file, progress); });
+  Status read = without_lock(host_, [&] {
+    RETURN_IF_ERROR(check_base(host_, file.label, progress));
+    return check_template_file(folder_, file, progress);
+  });
   if (!read.ok() && on_disk(digest)) files_.at(digest).state = State::kUnchecked;
   return read;
 }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,7 @@ class TemplateShelf {
   // Of the copies, and of the files that are not usable.
   std::vector<std::string> digests() const REQUIRES(host_lock);
   bool on_disk(const std::string& digest) const REQUIRES(host_lock);
+  std::set<std::string> disks() const REQUIRES(host_lock);  // The base disks that files name.
   bool is_untagged(const std::string& digest) const REQUIRES(host_lock) {
     return !holds(digest) && files_.contains(digest) && !files_.at(digest).tagged;
   }

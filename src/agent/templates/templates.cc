@@ -426,6 +426,13 @@ std::optional<api::Template> Templates::find(const std::string& name) const {
   return own ? std::optional(shelf.describe(*own)) : std::nullopt;
 }
 
+std::set<std::string> Templates::disks() const {
+  const Locked locked(host_.lock);
+  std::set<std::string> disks;
+  for (const auto& [name, state] : states_) disks.merge(state->shelf.disks());
+  return disks;
+}
+
 api::TemplateList Templates::list() const {
   const Locked locked(host_.lock);
   api::TemplateList list;

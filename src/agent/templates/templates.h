@@ -38,6 +38,7 @@ class Templates {
   // The host's tagged copy, in memory or on disk.
   std::optional<api::Template> find(const std::string& name) const;
   api::TemplateList list() const;
+  std::set<std::string> disks() const;  // The digests of the base disks that its files name.
   // FAILED_PRECONDITION for the fleet's last copy, unless `force`. A digest's beginning will do.
   Status remove(const std::string& name, bool force, const std::string& digest = "");
   // The same for the tagged copy, unless something maps it or `while_in_use` runs for it.

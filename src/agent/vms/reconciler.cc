@@ -35,7 +35,7 @@ Copy copy_of(const Host& host, const Vm& vm) REQUIRES(host_lock) {
   *copy.mutable_vm() = host.record_of(vm);
   copy.set_state(state_of(vm));
   copy.set_migration(vm.metadata().migration.str());
-  copy.set_saved(vm.saved.has_value());
+  copy.set_saved(vm.saved.has_value() || vm.powered_off());
   return copy;
 }
 
@@ -70,7 +70,7 @@ bool carry_out(Host& host, const Verdict& verdict) REQUIRES(host_lock) {
 }  // namespace
 
 bool runs_as_own(const Vm& vm) {
-  return vm.whole() && !vm.saved &&
+  return vm.whole() && !vm.saved && !vm.powered_off() &&
          (state_of(vm) == Copy::RESIDENT || state_of(vm) == Copy::LEAVING);
 }
 

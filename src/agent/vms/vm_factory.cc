@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/disks/vm_disks.h"
 #include "agent/vms/unmade_vms.h"
 #include "agent/vms/vms.h"
 #include "base/random.h"
@@ -24,14 +25,21 @@ class VmBatch {
       REQUIRES(host_lock) {
     RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
     const GuestMemory& first = vms_.front()->memory();
-    if (!request_.has_clone_of())
+    if (!request_.has_clone_of()) {
       RETURN_IF_ERROR(check_sharable(first, "template " + request_.template_name()));
+      RETURN_IF_ERROR(give_disk(nullptr));
+    }
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
-      RETURN_IF_ERROR(add(first.memory_pages(), [&](PageNumber page) { return first.identify(page); }));
+      RETURN_IF_ERROR(
+          add(first.memory_pages(), [&](PageNumber page) { return first.identify(page); }));
       RETURN_IF_ERROR(vms_.back()->execution().inherit(vms_.front()->execution()));
+      RETURN_IF_ERROR(give_disk(vms_.front().get()));
     }
     RETURN_IF_ERROR(merge_pages());
     RETURN_IF_ERROR(prepare(called_off));
+    for (const auto& vm : vms_) {
+      if (vm->disk() != nullptr) RETURN_IF_ERROR(host_.disks->make_lasting(*vm));
+    }
     std::vector<records::Vm> records;
     for (const auto& vm : vms_) records.push_back(host_.record_of(*vm));
     RETURN_IF_ERROR(record_owners(records));
@@ -74,6 +82,13 @@ class VmBatch {
       vm->memory().map(PageNumber{page}, frame);
     }
     return ok();
+  }
+
+  // To the newest, if it is of a kind that has one.
+  Status give_disk(const Vm* origin, const std::function<Status()>& progress = ok)
+      REQUIRES(host_lock) {
+    return vms_.back()->disk() != nullptr ? host_.disks->provide(vms_.back(), origin, progress)
+                                          : ok();
   }
 
   Status map_template() REQUIRES(host_lock) {
@@ -120,6 +135,7 @@ class VmBatch {
           };
           RETURN_IF_ERROR(add(memory.memory_pages(), share));
           RETURN_IF_ERROR(vms_.back()->execution().inherit(parent.execution()));
+          RETURN_IF_ERROR(give_disk(&parent, renew));
           return renew();
         });
   }

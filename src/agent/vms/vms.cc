@@ -19,6 +19,29 @@ constexpr Duration kStopLimit = 5s;
 // How long a running guest stays stopped for an agent that has died or is frozen.
 constexpr Duration kLongestStop = 5s;
 
+// A guest that has a disk finishes its reads as it stops, which can take longer than a stop lasts.
+void wait_for_disks(Host& host, const std::vector<std::shared_ptr<Vm>>& vms) REQUIRES(host_lock) {
+  using enum Execution::RunState;
+  const auto done = [&] {
+    return std::ranges::none_of(vms, [](const auto& vm) {
+      return vm->disk() != nullptr && vm->alive() && vm->execution().run_state() == kPausing;
+    });
+  };
+  for (const Instant until = host.lock.now() + 20s; !done() && host.lock.now() < until;) {
+    host.lock.wait_until(done, 1s);
+    for (const auto& vm : vms) {
+      if (vm->execution().run_state() != kRunning && vm->observer == nullptr)
+        prolong_stop(host, *vm);
+    }
+  }
+}
+
+Status check_on(const Vm& vm) {
+  if (!vm.powered_off()) return ok();
+  return error(Code::kFailedPrecondition, "VM {0} is stopped; see `caravan vm start {0}`",
+               vm.name());
+}
+
 Status wait_until_stopped(Host& host, const Vm& vm) REQUIRES(host_lock) {
   if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
   return error(Code::kFailedPrecondition, "VM {} does not stop: its process has died or is frozen",
@@ -49,6 +72,7 @@ Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrde
   for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
     ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
     if (!is_meant(order, name, raw(vms.back()->metadata().id))) return namesake(host, name);
+    RETURN_IF_ERROR(check_on(*vms.back()));
   }
   return vms;
 }
@@ -133,10 +157,12 @@ Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
       },
       30s);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.idle(name));
+  RETURN_IF_ERROR(check_on(*vm));
   vm->activity = activity;
   const absl::Cleanup done = [&] { vm->activity = Activity::kNone; };
   const Vm::Stop stop(*vm);
   prolong_stop(host, *vm);
+  wait_for_disks(host, {vm});
   RETURN_IF_ERROR(wait_until_stopped(host, *vm));
   return work(*vm);
 }
@@ -162,6 +188,7 @@ Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused,
       stops.emplace_back(*vm);
       prolong_stop(host, *vm);
     }
+    wait_for_disks(host, vms);
     constexpr Duration kBeforeStopsLapse = kLongestStop - 500ms;
     host.lock.wait_until([&] { return std::ranges::all_of(vms, &Vm::inert); }, kBeforeStopsLapse);
     for (const auto& vm : vms) {

@@ -1,2 +1,2 @@
 caravan_library(client
-  USES caravan::agent_proto caravan::plan caravan::registry caravan::scenario caravan::security)
+  USES caravan::agent_proto caravan::disk caravan::plan caravan::registry caravan::scenario caravan::security)

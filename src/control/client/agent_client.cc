@@ -99,6 +99,21 @@ Duration allowance_to_check(const auto& templates) {
 }
 
 // Stops quietly when the agent hangs up, because the call's status will say why.
+auto data_to(const AgentClient::Sink& sink) {
+  return [&sink](const api::Chunk& chunk) { return sink(chunk.data()); };
+}
+
+Status upload(const disk::ChunkSource& chunks, grpc::ClientWriter<api::TemplatePiece>& to,
+              Watchdog& watchdog) {
+  while (true) {
+    ASSIGN_OR_RETURN(const disk::Chunk chunk, chunks());
+    api::TemplatePiece piece;
+    piece.mutable_disk()->set_offset(chunk.offset);
+    piece.mutable_disk()->set_data(chunk.data);
+    if (!watchdog.await([&] { return to.Write(piece); }) || chunk.data.empty()) return ok();
+  }
+}
+
 Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to,
               Watchdog& watchdog) {
   while (true) {
@@ -295,16 +310,18 @@ Result<Reply> AgentClient::work(Method<Request, Reply> method, const Request& re
   return sanitized(std::move(reply));
 }
 
-Status AgentClient::download(Download method, const std::string& name, const Sink& sink) const {
+template <typename Chunk, typename Take>
+Status AgentClient::download(Download<Chunk> method, const std::string& name, Duration limit,
+                             const Take& take) const {
   Status taken;
   const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
     const auto reader = (*stub_.*method)(&context, to_request(name));
-    for (api::Chunk chunk; taken.ok() && watchdog.await([&] { return reader->Read(&chunk); });)
-      taken = sink(chunk.data());
+    for (Chunk chunk; taken.ok() && watchdog.await([&] { return reader->Read(&chunk); });)
+      taken = take(chunk);
     if (!taken.ok()) context.TryCancel();
     return watchdog.await([&] { return reader->Finish(); });
   };
-  const Status sent = stream(call, allowance_for(kWalkBytes));
+  const Status sent = stream(call, limit);
   return taken.ok() ? sent : taken;
 }
 
@@ -358,7 +375,8 @@ Status AgentClient::expect_restart(bool expected) const {
 }
 
 Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,
-                                                   const PageSource& pages, uint64_t id) const {
+                                                   const PageSource& pages, uint64_t id,
+                                                   const disk::ChunkSource& disk) const {
   api::Template reply;
   Status read;
   AgentClient carrier = *this;  // Only the call's own channel tells whether it has broken.
@@ -369,7 +387,9 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
     api::TemplatePiece first;
     *first.mutable_header() = header;
     first.set_id(id);
-    if (writer->Write(first) && pages) read = upload(pages, *writer, watchdog);
+    const bool begun = writer->Write(first);
+    if (begun && disk) read = upload(disk, *writer, watchdog);
+    if (begun && pages && read.ok()) read = upload(pages, *writer, watchdog);
     if (!read.ok()) context.TryCancel();
     return watchdog.await([&] {
       writer->WritesDone();
@@ -377,7 +397,9 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
     });
   };
   const Status sent = carrier.stream(
-      call, allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
+      call,
+      allowance_for(header.pages() > 0 ? header.pages() * kPageBytes + header.disk_bytes()
+                                       : kMakingBytes),
       Effect::kChange,
       [&](const std::stop_token& stop) { return feel_pulse(header.name(), stop); });
   RETURN_IF_ERROR(read);
@@ -528,12 +550,21 @@ Result<api::Workload> AgentClient::get_workload(const std::string& name) const {
   return ask(&Stub::GetWorkload, to_request(name));
 }
 
+Status AgentClient::switch_power(const api::PowerOrder& request) const {
+  return order(&Stub::SwitchPower, request, allowance_for(kMakingBytes)).status();
+}
+
+Status AgentClient::export_disk(const std::string& name,
+                                const std::function<Status(const api::DiskChunk&)>& take) const {
+  return download(&Stub::ExportDisk, name, allowance_for(kMakingBytes), take);
+}
+
 Status AgentClient::dump_vm(const std::string& name, const Sink& sink) const {
-  return download(&Stub::DumpVm, name, sink);
+  return download(&Stub::DumpVm, name, allowance_for(kWalkBytes), data_to(sink));
 }
 
 Status AgentClient::get_page_map(const std::string& name, const Sink& sink) const {
-  return download(&Stub::GetPageMap, name, sink);
+  return download(&Stub::GetPageMap, name, allowance_for(kWalkBytes), data_to(sink));
 }
 
 Status AgentClient::open_console(api::ConsoleRequest request, const Typist& typist) const {

@@ -14,6 +14,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "control/client/deadline.h"
+#include "hypervisor/disk/sparse_file.h"
 #include "proto/agent.grpc.pb.h"
 #include "registry/store/receipts.h"
 #include "security/credentials.h"
@@ -77,7 +78,8 @@ class AgentClient {
   Status expect_restart(bool expected) const;
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
-                                        const PageSource& pages = {}, uint64_t id = 0) const;
+                                        const PageSource& pages = {}, uint64_t id = 0,
+                                        const disk::ChunkSource& disk = {}) const;
   Result<api::Template> fetch_template(const api::FetchTemplateRequest& request, uint64_t pages,
                                        const std::stop_token& stop = {}) const;
   Status undo_fetch(const api::FetchTemplateRequest& request) const;
@@ -104,6 +106,9 @@ class AgentClient {
   Status note_hook(const std::string& roll, bool running) const;
   Status discard_vm(const std::string& name) const;
   Result<api::Workload> get_workload(const std::string& name) const;
+  Status switch_power(const api::PowerOrder& request) const;
+  Status export_disk(const std::string& name,
+                     const std::function<Status(const api::DiskChunk&)>& take) const;
   Status dump_vm(const std::string& name, const Sink& sink) const;
   Status get_page_map(const std::string& name, const Sink& sink) const;
   Status open_console(api::ConsoleRequest request, const Typist& typist) const;
@@ -121,8 +126,9 @@ class AgentClient {
   using Call = std::function<grpc::Status(grpc::ClientContext&)>;
   template <typename Request, typename Reply>
   using Method = grpc::Status (Stub::*)(grpc::ClientContext*, const Request&, Reply*);
-  using Download = std::unique_ptr<grpc::ClientReader<api::Chunk>> (Stub::*)(grpc::ClientContext*,
-                                                                             const api::Name&);
+  template <typename Chunk>
+  using Download = std::unique_ptr<grpc::ClientReader<Chunk>> (Stub::*)(grpc::ClientContext*,
+                                                                        const api::Name&);
 
   using StreamCall = std::function<grpc::Status(grpc::ClientContext&, Watchdog&)>;
   enum class Effect { kNone, kChange };  // If a change is lost on the way, the error says so.
@@ -153,7 +159,9 @@ class AgentClient {
   template <typename Request, typename Reply>
   Result<Reply> order(Method<Request, Reply> method, const Request& request,
                       Duration limit = allowance_for()) const;
-  Status download(Download method, const std::string& name, const Sink& sink) const;
+  template <typename Chunk, typename Take>
+  Status download(Download<Chunk> method, const std::string& name, Duration limit,
+                  const Take& take) const;
 
   std::string host_;
   std::string address_;

@@ -117,13 +117,6 @@ Status take_back(uint64_t id, bool paused, const Vms& before, const Orders& orde
                message_of(failure), absl::StrJoin(doubtful, ", "), paused ? "paused" : "resumed");
 }
 
-Status check_in_reach(const api::Vm& vm) {
-  RETURN_IF_ERROR(check_not_migrating(vm));
-  if (vm.state() != api::Vm::LOST && vm.state() != api::Vm::UNKNOWN) return ok();
-  return error(Code::kFailedPrecondition, "VM {} is {} ({}): see `caravan host show {}`", vm.name(),
-               vm.state() == api::Vm::LOST ? "lost" : "in an unknown state", vm.note(), vm.host());
-}
-
 Uids uids_of(const Names& names, const std::vector<Sighting>& sightings) {
   Uids uids;
   for (const Sighting& each : sightings) {
@@ -343,6 +336,13 @@ Status check_not_migrating(const api::Vm& vm) {
   return error(Code::kFailedPrecondition,
                "VM {0} is in migration {1}: wait for it, or run `caravan migration cancel {1}`",
                vm.name(), vm.migration());
+}
+
+Status check_in_reach(const api::Vm& vm) {
+  RETURN_IF_ERROR(check_not_migrating(vm));
+  if (vm.state() != api::Vm::LOST && vm.state() != api::Vm::UNKNOWN) return ok();
+  return error(Code::kFailedPrecondition, "VM {} is {} ({}): see `caravan host show {}`", vm.name(),
+               vm.state() == api::Vm::LOST ? "lost" : "in an unknown state", vm.note(), vm.host());
 }
 
 Result<AgentClient> owner_of(const Client& client, const std::string& vm) {

@@ -30,6 +30,8 @@ Result<std::vector<api::Vm>> show_vms(const Client& client, const std::vector<st
 
 // A VM that is moving is its migration's alone. The error names the migration.
 Status check_not_migrating(const api::Vm& vm);
+// The same, but it also fails for one that is lost or unknown.
+Status check_in_reach(const api::Vm& vm);
 
 Result<AgentClient> owner_of(const Client& client, const std::string& vm);
 

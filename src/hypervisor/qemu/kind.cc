@@ -13,6 +13,7 @@
 #include "hypervisor/qemu/abi/mappings.h"
 #include "hypervisor/qemu/lending.h"
 #include "hypervisor/qemu/memory.h"
+#include "hypervisor/qemu/memory_with_disk.h"
 
 namespace caravan::qemu {
 namespace {
@@ -48,6 +49,7 @@ class QemuExecution final : public ProcessExecution {
   std::string save_state() const override { return std::string(annex_.state()); }
   Status load_state(std::string_view state) override {
     RETURN_IF_ERROR(check_state(state));
+    if (state == state_when_off()) annex_->drive.stays_off = true;
     annex_->to_load = 0;
     set_cpu(annex_.store(state));
     annex_->to_load = annex_.state_number();
@@ -69,7 +71,7 @@ class QemuExecution final : public ProcessExecution {
   const Annex annex_;
 };
 
-class QemuGuest final : public ProcessGuest, Console {
+class QemuGuest final : public ProcessGuest, Console, GuestDisk {
  public:
   QemuGuest(Hypervisor& host, GuestRegion region)
       : ProcessGuest(std::move(region)),
@@ -77,13 +79,20 @@ class QemuGuest final : public ProcessGuest, Console {
         execution_(host.environment(), *region_),
         memory_(host.store(), host.environment(), region_, execution_),
         output_(*region_, execution_),
-        lending_(host.store(), *region_, execution_, memory_) {}
+        lending_(host.store(), *region_, execution_, memory_, disk_.get()) {
+    if (disk_) memory_with_disk_.emplace(memory_, *disk_);
+  }
 
   ProcessExecution& execution() override { return execution_; }
   Memory& memory() override { return memory_; }
+  GuestMemory& memory_and_disk() override {
+    if (memory_with_disk_) return *memory_with_disk_;
+    return memory_;
+  }
   Output& output() override { return output_; }
   Lending* lending() override { return &lending_; }
   Console* console() override { return this; }
+  GuestDisk* disk() override { return disk_ ? this : nullptr; }
   std::optional<Endpoint> own_address() const override { return Endpoint::unpack(annex_->address); }
 
   Status take_overhead(Reservation* reservation, const std::string& name) {
@@ -95,6 +104,31 @@ class QemuGuest final : public ProcessGuest, Console {
   }
 
  private:
+  std::string base_digest() const override { return boot_.machine.disk_digest.str(); }
+  Status insert(const std::filesystem::path& folder) override {
+    if (folder.native().size() > PATH_MAX) return invalid("the state folder's path is too long");
+    annex_->drive.folder = folder.native();
+    annex_->drive.name = metadata().name;
+    annex_->drive.id = metadata().id;
+    annex_->drive.inserted = true;
+    execution_.ring();
+    return ok();
+  }
+  Trouble trouble() const override { return annex_->drive.trouble; }
+  void defer_flushes() override { annex_->drive.provisional = true; }
+  Status flush() override {
+    annex_->drive.provisional = false;
+    return disk_->flush();
+  }
+  Status recover() override { return disk_->recover(); }
+  Status power_on() override {
+    annex_->drive.boots = true;
+    return take_overhead(nullptr, metadata().name.str());
+  }
+  void stay_off() override { execution_.load_state(state_when_off()).IgnoreError(); }
+  bool stays_off() const override { return annex_->drive.stays_off; }
+  void press_power_button(Instant until) override { annex_->drive.button_until = until; }
+
   std::string read(uint64_t& position) const override { return annex_->printed.read(position); }
   bool type(std::string_view keys) override {
     if (keys_waiting() + keys.size() > Scrollback::kBytes) return false;
@@ -107,8 +141,12 @@ class QemuGuest final : public ProcessGuest, Console {
 
   FrameStore& store_;
   const Annex annex_{*region_};
+  const Boot boot_ = Boot::parse(region_->boot()).value_or(Boot{});
+  const std::shared_ptr<DiskPages> disk_ =
+      boot_.machine.has_disk() ? std::make_shared<DiskPages>(region_, boot_) : nullptr;
   QemuExecution execution_;
   Memory memory_;
+  std::optional<MemoryWithDisk> memory_with_disk_;
   ProcessOutput output_;
   Lending lending_;
 };
@@ -130,7 +168,12 @@ class Kind final : public GuestKind {
           "workloads and scenarios are for simulated VMs; give a QEMU guest its work by --init");
     const Label label = Label::in(last_page).value_or(Label{});
     RETURN_IF_ERROR(label.machine.check(kMaxGuestPages));
-    return Boot{label.machine, !bridge_.empty(), wishes.init}.to_string();
+    Boot boot{label.machine, !bridge_.empty(), wishes.init};
+    if (label.machine.has_disk()) {
+      boot.disk_pages = label.disk_bytes / kPageBytes;
+      boot.disk_mark = fresh_seed() | 1;
+    }
+    return boot.to_string();
   }
 
   Status check_arrival(Hypervisor& host, const Arrival& guest) const override {
@@ -145,12 +188,14 @@ class Kind final : public GuestKind {
 
   Result<std::unique_ptr<ProcessGuest>> create(Hypervisor& host,
                                                const GuestSpec& spec) const override {
-    RETURN_IF_ERROR(check(host, spec.boot, spec.pages).status());
+    // One that is powered off must stay listed, whatever the host has come to lack.
+    if (!spec.powered_off) RETURN_IF_ERROR(check(host, spec.boot, spec.pages).status());
     const uint32_t pages = spec.pages + kOverheadPages;
+    const uint32_t disk_pages = Boot::parse(spec.boot).value_or(Boot{}).disk_pages;
     ASSIGN_OR_RETURN(GuestRegion region,
-                     GuestRegion::create(pages, spec.boot, Annex::bytes_for(pages)));
+                     GuestRegion::create(pages, spec.boot, Annex::bytes_for(pages, disk_pages)));
     auto guest = std::make_unique<QemuGuest>(host, std::move(region));
-    if (spec.standing != Standing::kSaved)  // That one never gets a process.
+    if (spec.standing != Standing::kSaved && !spec.powered_off)  // Those have no QEMU.
       RETURN_IF_ERROR(guest->take_overhead(spec.reservation, spec.name));
     return guest;
   }
@@ -220,6 +265,12 @@ class Kind final : public GuestKind {
 
 std::shared_ptr<const GuestKind> kind(std::string bridge) {
   return std::make_shared<Kind>(std::move(bridge));
+}
+
+std::optional<disk::Base> base_named_by(PageView last_page) {
+  const Label label = Label::in(last_page).value_or(Label{});
+  if (!label.machine.has_disk()) return std::nullopt;
+  return disk::Base{label.machine.disk_digest.str(), label.disk_bytes};
 }
 
 }  // namespace caravan::qemu

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "hypervisor/disk/base.h"
 #include "hypervisor/process/backend.h"
 
 namespace caravan::qemu {
@@ -12,5 +14,8 @@ namespace caravan::qemu {
 //
 // Its network card joins this Linux bridge. With none, it is plugged into nothing.
 std::shared_ptr<const GuestKind> kind(std::string bridge);
+
+// The base of the disk that a template which ends with this page boots from, if any.
+std::optional<disk::Base> base_named_by(PageView last_page);
 
 }  // namespace caravan::qemu

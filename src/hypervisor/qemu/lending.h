@@ -1,6 +1,7 @@
 #pragma once
 
 #include "hypervisor/process/lending.h"
+#include "hypervisor/qemu/disk_pages.h"
 #include "hypervisor/qemu/memory.h"
 
 namespace caravan::qemu {
@@ -12,8 +13,8 @@ namespace caravan::qemu {
 // QEMU that has stood still there drops its older pages, and loads the last state if it runs again.
 class Lending final : public RedoLending {
  public:
-  Lending(FrameStore& store, const GuestRegion& region, ProcessExecution& execution,
-          Memory& memory);
+  Lending(FrameStore& store, const GuestRegion& region, ProcessExecution& execution, Memory& memory,
+          DiskPages* disk = nullptr);
 
   bool heavy() const override { return true; }
   void begin(uint64_t seed) override;
@@ -21,6 +22,9 @@ class Lending final : public RedoLending {
   void end() override;
   void abandon() override;
   std::vector<PageNumber> pages_lost() const override;
+  Result<std::unique_ptr<StagedCheckpoint>> stage(std::span<const PageNumber> written,
+                                                  std::string_view state, Excerpt replies,
+                                                  Reservation& reservation) override;
 
  private:
   Status check(std::string_view state) const override { return check_state(state); }
@@ -28,6 +32,7 @@ class Lending final : public RedoLending {
   void applied() override;
 
   Memory& memory_;
+  DiskPages* const disk_;  // Null if it has none.
   const Annex annex_{region_};
   uint32_t pages_to_drop_ = 0;
 };

@@ -62,7 +62,8 @@ std::optional<wire::Growth> growth_of_resident(double splits_per_s, uint64_t spl
 Prospect prospect_of(const wire::Offer& offer, const wire::Capacity& capacity, double pages_per_s) {
   const uint64_t needed = frames_needed(offer, capacity);
   uint64_t pages = 0;
-  for (const wire::Offer::Guest& guest : offer.guests()) pages += guest.pages() - guest.disk().pages();
+  for (const wire::Offer::Guest& guest : offer.guests())
+    pages += guest.pages() - guest.disk().pages();
   return {.spare_frames = capacity.free_frames() - std::min(capacity.free_frames(), needed),
           .seconds = static_cast<double>(needed) / pages_per_s,
           .frames_saved_by_sharing = pages - std::min(pages, needed),

@@ -27,7 +27,8 @@ Status check_room_for_templates(const wire::Offer& offer, FrameStore& store) {
 uint64_t Receiver::table_entries(const wire::Offer& offer) {
   constexpr uint32_t kDiskPagesPerEntry = 8;  // They have only bits, until they are written.
   uint64_t entries = offer.share_numbers();
-  for (const wire::Offer::Guest& guest : offer.guests()) entries += memory_pages(guest) + guest.disk().pages() / kDiskPagesPerEntry;
+  for (const wire::Offer::Guest& guest : offer.guests())
+    entries += memory_pages(guest) + guest.disk().pages() / kDiskPagesPerEntry;
   for (const wire::Offer::Template& offered : offer.templates()) entries += offered.pages();
   return entries;
 }
@@ -38,7 +39,8 @@ Status Receiver::validate(const wire::Offer& offer, Hypervisor& host) {
   }
   for (const wire::Offer::Guest& guest : offer.guests()) {
     if (guest.disk().pages() > std::min(guest.pages(), GuestDisk::kMaxPages) ||
- guest.disk().written_pages() > guest.disk().pages() || memory_pages(guest) > kMaxGuestPages) return protocol_error("a VM of {} pages", guest.pages());
+        guest.disk().written_pages() > guest.disk().pages() || memory_pages(guest) > kMaxGuestPages)
+      return protocol_error("a VM of {} pages", guest.pages());
     if (guest.secret().size() > Provenance::kSecretBytes) return protocol_error("a long secret");
   }
   for (const wire::Offer::Template& offered : offer.templates()) {

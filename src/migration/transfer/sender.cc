@@ -55,8 +55,8 @@ void Sender::describe(wire::Offer& offer) const {
   uint64_t overhead = 0;
   for (size_t i = 0; const auto& vm : group_) {
     wire::Offer::Guest& guest = *offer.add_guests();
-    overhead +=
-        vm->frames().pages_held() - std::min(vm->frames().pages_held(), vm->memory().memory_pages());
+    overhead += vm->frames().pages_held() -
+                std::min(vm->frames().pages_held(), vm->memory().memory_pages());
     guest.set_mappings(mappings_[i++]);
     guest.set_name(vm->name());
     guest.set_pages(vm->memory().pages());

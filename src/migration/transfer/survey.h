@@ -20,7 +20,7 @@ struct Survey {
   Breaks breaks;
   Backlog backlog;                // Its private pages. Without a ShareMap, all of its memory is.
   std::vector<std::string> maps;  // Encoded, which takes an eighth of the room.
-  uint32_t disk_pages = 0;  // Among those of the backlog.
+  uint32_t disk_pages = 0;        // Among those of the backlog.
 };
 
 }  // namespace caravan

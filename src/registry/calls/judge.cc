@@ -44,7 +44,7 @@ Ruling judge(const Copy& copy, const Evidence& evidence) {
     return {Ruling::kStop, "it has been deleted, by an order that is out of date"};
   // A VM that runs proves that it has not been deleted. A file proves nothing (P13).
   if (copy.saved() && evidence.spoken && !exists)
-    return {Ruling::kStop, "etcd has no record of it, so its save is from an old disk"};
+    return {Ruling::kStop, "etcd has no record of it, so its files are from an old disk"};
 
   // The deletion of a host only guesses that its peer has the VM. If the host comes back and runs
   // it, their migration has said otherwise. If it has been deleted since, the peer has the

@@ -23,6 +23,17 @@ void describe_save(const SaveNote& note, api::Vm& description) {
   description.set_has_save(true);
 }
 
+void describe_power(const Vm& vm, api::Vm& description) {
+  if (vm.powered_off()) {
+    description.set_state(api::Vm::STOPPED);
+  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFull) {
+    description.set_state(api::Vm::PAUSED);
+    description.set_note("its host's disk is full; it goes on once the state folder has room");
+  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFailed) {
+    description.set_note("its host's disk has lost writes; mend that, and `caravan vm reboot` it");
+  }
+}
+
 api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) REQUIRES(host_lock) {
   api::Vm description;
   description.set_name(vm.name());
@@ -38,6 +49,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
     description.set_state(api::Vm::UNKNOWN);
     description.set_note("its memory is whole, and it waits for a process; see its agent's log");
   }
+  if (vm.disk() != nullptr) describe_power(vm, description);
   if (vm.saved) describe_save(*vm.saved, description);
   if (is_quarantined(vm) || vm.activity == Activity::kReviving) {
     description.set_state(api::Vm::UNKNOWN);

@@ -1,1 +1,1 @@
-caravan_library(qemu_abi USES caravan::abi)
+caravan_library(qemu_abi USES caravan::abi caravan::disk)

@@ -14,6 +14,7 @@
 #include "base/units.h"
 #include "hypervisor/lines.h"
 #include "hypervisor/process/abi/guest_region.h"
+#include "hypervisor/qemu/abi/drive_bay.h"
 
 namespace caravan::qemu {
 
@@ -118,12 +119,14 @@ class Annex {
     std::atomic<bool> forked;        // Private pages have become shared.
     std::atomic<bool> sweep_wanted;  // Protect the written pages again, and log them.
 
+    DriveBay drive;
+
     // CpuState names one of these, so that a state is replaced whole or not at all.
     std::array<std::array<char, kMaxStateBytes>, 2> states;
   };
 
-  static size_t bytes_for(uint32_t pages) {
-    return lines_offset(pages) + pages * sizeof(std::atomic<Lines>);
+  static size_t bytes_for(uint32_t pages, uint32_t disk_pages = 0) {
+    return lines_offset(pages) + pages * sizeof(std::atomic<Lines>) + 4 * log_bytes(disk_pages);
   }
   explicit Annex(const GuestRegion& region)
       : start_(region.annex().data()), pages_(region.pages()), cpu_(region.control().cpu) {}
@@ -141,6 +144,8 @@ class Annex {
   DirtyLog replaced() const {
     return {reinterpret_cast<DirtyLog::Word*>(start_ + sizeof(Fixed)), pages_};
   }
+
+  DiskTables disk_tables(uint32_t disk_pages) const;
 
   // These three belong to whoever has the gate, but the keeper may also read a state that is
   // `to_load`. The state is empty until the guest has run.
@@ -167,6 +172,7 @@ class Annex {
   const CpuState& cpu_;
 };
 
+const std::string& state_when_off();  // See GuestDisk::stay_off.
 Status check_state(std::string_view state);
 StateHeader header_of(std::string_view state);  // Which has passed that check.
 

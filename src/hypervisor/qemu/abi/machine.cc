@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "base/process.h"
+#include "hypervisor/guest_disk.h"
 
 namespace caravan::qemu {
 
@@ -77,6 +78,8 @@ Status Machine::check(uint32_t pages) const {
   if (cpus == 0 || cpus > kMaxCpus)
     return invalid("a QEMU guest has 1 to {} processors, not {}", kMaxCpus, cpus);
   if (accelerator > Accelerator::kKvm) return invalid("a QEMU guest runs under TCG or KVM");
+  if (disk_digest.str().find_first_not_of("0123456789abcdef") != std::string::npos)
+    return invalid("the digest of a QEMU guest's disk is not hexadecimal");
   return check_cpu(cpu());
 }
 
@@ -94,19 +97,23 @@ Result<Boot> Boot::parse(std::string_view text) {
   std::string kind;
   std::string accelerator;
   std::string cpu;
-  words >> kind >> boot.machine.ram_pages >> boot.machine.cpus >> accelerator >> cpu >>
-      boot.networked;
-  if (!words || !text.starts_with(kPrefix) || (accelerator != "tcg" && accelerator != "kvm"))
+  std::string disk;
+  words >> kind >> boot.machine.ram_pages >> boot.machine.cpus >> accelerator >> cpu >> disk >>
+      boot.disk_pages >> boot.disk_mark >> boot.networked;
+  if (!words || boot.disk_pages > GuestDisk::kMaxPages || disk.size() > Machine::kDigestBytes ||
+      !text.starts_with(kPrefix) || (accelerator != "tcg" && accelerator != "kvm"))
     return invalid("that does not describe a QEMU guest");
   boot.machine.accelerator = accelerator == "kvm" ? Accelerator::kKvm : Accelerator::kTcg;
   RETURN_IF_ERROR(boot.machine.set_cpu(cpu));
+  if (disk != "-") boot.machine.disk_digest = disk;
   std::getline(words >> std::ws, boot.init, '\0');
   return boot;
 }
 
 std::string Boot::to_string() const {
-  return fmt::format("{}{} {} {} {} {:d} {}", kPrefix, machine.ram_pages, machine.cpus,
+  return fmt::format("{}{} {} {} {} {} {} {} {:d} {}", kPrefix, machine.ram_pages, machine.cpus,
                      machine.accelerator == Accelerator::kKvm ? "kvm" : "tcg", machine.cpu(),
+                     machine.has_disk() ? machine.disk_digest.str() : "-", disk_pages, disk_mark,
                      networked, init);
 }
 

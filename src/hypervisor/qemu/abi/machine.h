@@ -16,6 +16,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/fixed_string.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/units.h"
@@ -42,6 +43,7 @@ bool may_use_kvm();
 
 struct Machine {
   static constexpr uint32_t kMaxCpus = 32;
+  static constexpr size_t kDigestBytes = 64;
   // The least that RHEL 10 and its kin boot on.
   static constexpr const char* kDefaultCpu = "x86-64-v3";
 
@@ -49,18 +51,20 @@ struct Machine {
     return {cpu_model.data(), ::strnlen(cpu_model.data(), cpu_model.size())};
   }
   Status set_cpu(std::string_view model);
+  bool has_disk() const { return !disk_digest.empty(); }
 
   uint32_t ram_pages = 0;
   uint32_t cpus = 1;
   Accelerator accelerator = Accelerator::kTcg;
   std::array<char, 48> cpu_model{};
+  FixedString<kDigestBytes> disk_digest;  // Of its base (disk/base.h).
 
   // `pages` counts those after the RAM too.
   Status check(uint32_t pages) const;
 };
 
 struct Label {
-  static constexpr std::array<char, 16> kMagic = {"caravan qemu 4"};
+  static constexpr std::array<char, 16> kMagic = {"caravan qemu 5"};
   static constexpr size_t kMaxReadyBytes = 255;
 
   // Empty unless the page is one. Anybody can upload a template, so check its Machine.
@@ -70,6 +74,7 @@ struct Label {
   Machine machine;
   uint32_t rom_bytes = 0;
   uint32_t state_bytes = 0;
+  uint64_t disk_bytes = 0;
   std::array<char, kMaxReadyBytes + 1> ready_on{};  // What its console prints once it is ready.
 };
 
@@ -82,6 +87,8 @@ struct Boot {
   Machine machine;
   bool networked = false;  // It was made on a bridge, and needs one wherever it goes.
   std::string init;        // A command that it runs when it is new.
+  uint32_t disk_pages = 0;
+  uint64_t disk_mark = 0;  // See disk/moving_disk.h.
 };
 
 }  // namespace caravan::qemu

@@ -1,4 +1,4 @@
-caravan_library(keeper USES caravan::qemu_abi nlohmann_json::nlohmann_json)
+caravan_library(keeper USES caravan::disk caravan::qemu_abi nlohmann_json::nlohmann_json)
 
 add_executable(caravan-keeper main.cc)
 target_link_libraries(caravan-keeper PRIVATE caravan::keeper CLI11::CLI11)

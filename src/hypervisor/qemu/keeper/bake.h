@@ -14,6 +14,11 @@ struct Recipe {
   std::string initrd;
   std::string append;
   std::string ready_on;
+
+  // In place of a kernel: a raw image, which is changed into the template's base.
+  std::string disk;
+  std::string user_data;  // A file, or empty.
+  std::string scratch;    // A folder with room for what the guest writes.
 };
 
 // Boots a guest until it is ready, and writes it to a file as a template.

@@ -33,7 +33,9 @@ std::string bytes_of(Mac mac) { return {reinterpret_cast<const char*>(&mac), ETH
 }  // namespace
 
 // Locally administered, and not a multicast.
-Mac fresh_mac() { return Mac{(fresh_seed() << 8 | 0x52) & kMacBits}; }
+Mac mac_from(uint64_t seed) { return Mac{(seed << 8 | 0x52) & kMacBits}; }
+
+Mac fresh_mac() { return mac_from(fresh_seed()); }
 
 std::string to_string(Mac mac) {
   std::string text;

@@ -11,6 +11,7 @@ namespace caravan::qemu {
 
 // An Ethernet address, in the order of the wire from the lowest byte.
 enum class Mac : uint64_t {};
+Mac mac_from(uint64_t seed);
 Mac fresh_mac();
 std::string to_string(Mac mac);
 Mac parse_mac(const std::string& text);  // Zero if it is none.

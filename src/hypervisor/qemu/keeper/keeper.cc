@@ -7,6 +7,8 @@
 #include <csignal>
 #include <iostream>
 
+#include "hypervisor/qemu/keeper/drive.h"
+#include "hypervisor/qemu/keeper/identity.h"
 #include "hypervisor/qemu/keeper/pager.h"
 #include "hypervisor/qemu/keeper/port.h"
 #include "hypervisor/qemu/keeper/shell.h"
@@ -37,11 +39,16 @@ class Keeper {
         port_(control_, *region.queue(), annex_->address, agent_, std::move(uplink)) {}
 
   Status live() {
+    if (boot_.machine.has_disk()) {
+      RETURN_IF_ERROR(await_disk());
+      ASSIGN_OR_RETURN(drive_, Drive::open(region_, agent_, boot_));
+    }
+    if (annex_->drive.stays_off) return stay_off();
     RETURN_IF_ERROR(start(engine_));
     publish(engine_);
     control_.booted = true;
     agent_.ring();
-    while (true) {
+    while (!annex_->drive.stays_off) {
       if (!engine_.state) engine_.loans_abandoned = annex_->loans_abandoned;
       show_readiness();
       // Frames arrive without a ring. They are mapped as soon as they can be, to keep that out of
@@ -62,6 +69,7 @@ class Keeper {
           RETURN_IF_ERROR(engine_.pager->catch_up());
       }
     }
+    return stay_off();
   }
 
   // Frames that came for the guest during its move may still have to follow it.
@@ -73,9 +81,38 @@ class Keeper {
   }
 
  private:
-  bool may_run() const {
-    return !control_.gate.closing() && Clock::now() < control_.lease_end.load();
+  // The pages of a guest that is arriving can land before its base has, so its group need not wait.
+  Status await_disk() {
+    while (!annex_->drive.inserted) RETURN_IF_ERROR(attend(kNever));
+    while (annex_->drive.provisional && !Drive::has_base(annex_->drive)) {
+      annex_->qemu_pid = ::getpid();
+      if (!control_.booted.exchange(true)) agent_.ring();
+      RETURN_IF_ERROR(attend(Clock::now() + 20ms));
+    }
+    return ok();
   }
+
+  // It only answers the agent, so that a VM which is stopped can move like any other.
+  Status stay_off() {
+    annex_->qemu_pid = ::getpid();
+    engine_ = {};
+    drive_.reset();
+    control_.prepared = control_.booted = true;
+    while (true) {
+      annex_->ready_for = annex_->loans_abandoned + 1;
+      if (const uint64_t number = annex_->to_load; annex_->loaded.exchange(number) != number)
+        agent_.ring();
+      RETURN_IF_ERROR(attend(kNever));
+    }
+  }
+
+  bool may_run() const {
+    return !control_.gate.closing() && Clock::now() < control_.lease_end.load() &&
+           !annex_->drive.stays_off;
+  }
+
+  // By its firmware, so that there is no state to load.
+  bool boots() const { return annex_->drive.boots && annex_.state().empty(); }
 
   Status start(Engine& engine) {
     engine.loans_abandoned = annex_->loans_abandoned;
@@ -85,7 +122,9 @@ class Keeper {
       for (bool ready = false; !ready;) RETURN_IF_ERROR(attend(kNever, fd, &ready));
       return ok();
     };
-    ASSIGN_OR_RETURN(engine.qemu, Qemu::stand_by(boot_.machine, frames, await));
+    const Fittings fittings = drive_ ? drive_->fittings() : Fittings{};
+    ASSIGN_OR_RETURN(engine.qemu, boots() ? Qemu::boot(boot_.machine, frames, await, fittings)
+                                          : Qemu::stand_by(boot_.machine, frames, await, fittings));
     ASSIGN_OR_RETURN(Ram ram, Ram::of(*engine.qemu, boot_.machine.ram_pages));
     engine.pager =
         std::make_unique<Pager>(region_, arena_, agent_, std::move(ram), boot_.machine.ram_pages);
@@ -130,7 +169,7 @@ class Keeper {
   Status try_state() {
     const uint64_t number = annex_->to_load;
     const std::string state(annex_.state());
-    if (number == 0 || number != annex_->to_load) return ok();
+    if (number == 0 || number != annex_->to_load || annex_->drive.stays_off) return ok();
     trying_ = number;
     const Status loaded = load(number, state);
     trying_.reset();
@@ -213,12 +252,15 @@ class Keeper {
     if (!is_abandoned() || absl::IsCancelled(ran)) return ran;
     serving_ = running_ = false;
     engine_.qemu->freeze();
+    if (drive_) drive_->enter(DiskGate::Phase::kStopped);
     return ok();
   }
 
   Status run() {
-    if (!engine_.state) RETURN_IF_ERROR(load(annex_.state_number(), annex_.state()));
-    if (engine_.state != annex_.state_number()) RETURN_IF_ERROR(follow_checkpoints());
+    if (!boots()) {
+      if (!engine_.state) RETURN_IF_ERROR(load(annex_.state_number(), annex_.state()));
+      if (engine_.state != annex_.state_number()) RETURN_IF_ERROR(follow_checkpoints());
+    }
     if (annex_->forked) RETURN_IF_ERROR(follow_fork());
     if (engine_.pager->on_trial()) {
       constexpr uint64_t kWarmUpSteps = 100;
@@ -226,24 +268,28 @@ class Keeper {
       engine_.pager->take_copies();
     }
     serving_ = true;
+    if (drive_) RETURN_IF_ERROR(drive_->resume());
     RETURN_IF_ERROR(make_up_for_stop());
     RETURN_IF_ERROR(engine_.qemu->call("cont").status());
     running_ = true;
     counted_until_ = Clock::now();
     retired_ = {};
     if (!control_.prepared) {
-      RETURN_IF_ERROR(introduce());
+      RETURN_IF_ERROR(drive_ ? introduce_by_agent() : introduce_by_console());
       control_.prepared = true;
       agent_.ring();
     }
     constexpr Duration kCountStepsEvery = 100ms;
     while (may_run()) {
       RETURN_IF_ERROR(attend(std::min(Clock::now() + kCountStepsEvery, control_.lease_end.load())));
+      if (drive_) RETURN_IF_ERROR(drive_->tend(*engine_.qemu, Clock::now()));
     }
 
     running_ = false;
     serve_at_ = Clock::now();  // It cannot stop while a write waits at the throttle.
+    if (drive_) drive_->enter(DiskGate::Phase::kStopping);
     ASSIGN_OR_RETURN(const std::string devices, engine_.qemu->stop());
+    if (drive_) drive_->enter(DiskGate::Phase::kStopped);
     serving_ = false;
     port_.take_from_guest(engine_.qemu->network());
     RETURN_IF_ERROR(engine_.pager->leave());
@@ -277,7 +323,23 @@ class Keeper {
 
   // A new VM wakes up with its origin's address, clock and secrets. It stays off the network until
   // it has been given its own.
-  Status introduce() {
+  Status introduce_by_agent() {
+    if (!boots()) {
+      GuestAgent guest(engine_.qemu->guest_agent(), [this](int fd, Instant until) -> Result<bool> {
+        bool ready = false;
+        RETURN_IF_ERROR(attend(std::min(until, Clock::now() + 100ms), fd, &ready));
+        RETURN_IF_ERROR(drive_->check_room());
+        return ready;
+      });
+      ASSIGN_OR_RETURN(const Endpoint address,
+                       give_identity(guest, annex_->drive.name.str(), drive_->mac(), boot_.init));
+      annex_->address = address.pack();
+    }
+    port_.expect(drive_->mac());
+    return ok();
+  }
+
+  Status introduce_by_console() {
     ASSIGN_OR_RETURN(const std::string inherited, mac_of_card());
     Shell shell(annex_->printed, to_type_, [this](Instant until) { return attend(until); });
     RETURN_IF_ERROR(shell.renew(fresh_mac(), /*is_fork=*/!annex_.state().empty()));
@@ -382,6 +444,7 @@ class Keeper {
   const Doorbell agent_{Fd(kAgentDoorbellFd)};
   Watch watch_;
   Port port_;
+  std::unique_ptr<Drive> drive_;  // Null if it has no disk.
   Engine engine_;
   Engine retired_;  // It takes a while to die, so the guest runs first.
 

@@ -46,6 +46,9 @@ int run(int argc, char** argv) {
   app.add_option("--cpu", cpu);
   app.add_option("--append", recipe.append);
   app.add_option("--ready-on", recipe.ready_on);
+  app.add_option("--disk", recipe.disk);
+  app.add_option("--user-data", recipe.user_data);
+  app.add_option("--scratch", recipe.scratch);
   try {
     app.parse(argc, argv);
     if (app.count("--vm") + app.count("--bake") + app.count("--probe") != 1)

@@ -1,5 +1,6 @@
 #include "hypervisor/qemu/keeper/qemu.h"
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <poll.h>
@@ -46,7 +47,7 @@ std::vector<std::string> flags_for(const Machine& machine) {
   const uint64_t mib = machine.ram_pages * kPageBytes / kMiB;
   // clang-format off
   return {
-      "-nodefaults", "-no-user-config", "-display", "none", "-S", "-no-reboot",
+      "-nodefaults", "-no-user-config", "-display", "none", "-S",
       "-accel", machine.accelerator == Accelerator::kKvm ? "kvm" : "tcg,tb-size=32",
       "-machine", fmt::format("{},memory-backend=ram,smm=off,suppress-vmdesc=on", kMachineType),
       "-global", "apic.vapic=off", "-global", "migration.send-configuration=off",
@@ -58,6 +59,26 @@ std::vector<std::string> flags_for(const Machine& machine) {
       "-device", "virtio-net-pci,id=nic,netdev=net,romfile=,guest_announce=off",
       "-chardev", fmt::format("socket,id=monitor,fd={}", int{kMonitorFd}), "-mon", "monitor,mode=control",
       "-chardev", fmt::format("socket,id=console,fd={}", int{kConsoleFd}), "-serial", "chardev:console"};
+  // clang-format on
+}
+
+std::vector<std::string> flags_for(const Fittings& fittings) {
+  if (fittings.disk == nullptr) return {"-no-reboot"};
+  const std::string seed = fittings.seed.empty()
+                               ? "null-co,read-zeroes=on,size=1474560"
+                               : "vvfat,floppy=on,label=CIDATA,dir=" +
+                                     absl::StrReplaceAll(fittings.seed.string(), {{",", ",,"}});
+  // clang-format off
+  return {
+      "-global", "virtio-net-pci.mac=" + fittings.mac,
+      "-smbios", "type=1,serial=ds=nocloud",  // So cloud-init tries no other source.
+      "-blockdev", fmt::format("nbd,node-name=disk,server.type=fd,server.str={}", int{kDiskFd}),
+      "-device", "virtio-blk-pci,addr=4,drive=disk,bootindex=0,werror=enospc,rerror=report,num-queues=1,ioeventfd=off,discard=off,write-zeroes=off",
+      "-blockdev", seed + ",node-name=seed,read-only=on",
+      "-device", "virtio-blk-pci,addr=5,drive=seed,num-queues=1,ioeventfd=off",
+      "-chardev", fmt::format("socket,id=agent,fd={}", int{kGuestAgentFd}),
+      "-device", "virtio-serial-pci,addr=6,max_ports=2",
+      "-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0"};
   // clang-format on
 }
 
@@ -91,24 +112,34 @@ bool is_full_root() {
 }  // namespace
 
 Result<std::unique_ptr<Qemu>> Qemu::boot(const Machine& machine, std::vector<std::string> flags,
-                                         Await await) {
+                                         Await await, const Fittings& fittings) {
   std::unique_ptr<Qemu> qemu(new Qemu(std::move(await)));
-  RETURN_IF_ERROR(qemu->start(machine, std::move(flags), SpawnOptions::kDevNull));
+  RETURN_IF_ERROR(qemu->start(machine, std::move(flags), SpawnOptions::kDevNull, fittings));
   return qemu;
 }
 
-Result<std::unique_ptr<Qemu>> Qemu::stand_by(const Machine& machine, const Fd& arena, Await await) {
+Result<std::unique_ptr<Qemu>> Qemu::boot(const Machine& machine, const Fd& arena, Await await,
+                                         const Fittings& fittings) {
   std::unique_ptr<Qemu> qemu(new Qemu(std::move(await)));
-  RETURN_IF_ERROR(qemu->start(machine, {"-incoming", "defer"}, arena.get()));
+  RETURN_IF_ERROR(qemu->start(machine, {}, arena.get(), fittings));
   return qemu;
 }
 
-Status Qemu::start(const Machine& machine, std::vector<std::string> flags, int arena) {
+Result<std::unique_ptr<Qemu>> Qemu::stand_by(const Machine& machine, const Fd& arena, Await await,
+                                             const Fittings& fittings) {
+  std::unique_ptr<Qemu> qemu(new Qemu(std::move(await)));
+  RETURN_IF_ERROR(qemu->start(machine, {"-incoming", "defer"}, arena.get(), fittings));
+  return qemu;
+}
+
+Status Qemu::start(const Machine& machine, std::vector<std::string> flags, int arena,
+                   const Fittings& fittings) {
   ASSIGN_OR_RETURN(const std::filesystem::path program, find_qemu());
   const std::string shim_file = own_program().replace_filename("caravan-shim.so");
   std::vector<std::string> command = {"/usr/bin/env", "-i", "LD_PRELOAD=" + shim_file, program};
   std::ranges::move(flags, std::back_inserter(command));
   std::ranges::move(flags_for(machine), std::back_inserter(command));
+  std::ranges::move(flags_for(fittings), std::back_inserter(command));
   {
     ASSIGN_OR_RETURN(const Fd monitor, connect_pair(monitor_, SOCK_STREAM));
     ASSIGN_OR_RETURN(const Fd console, connect_pair(console_, SOCK_STREAM));
@@ -118,11 +149,19 @@ Status Qemu::start(const Machine& machine, std::vector<std::string> flags, int a
     ASSIGN_OR_RETURN(const Fd shim, connect_pair(shim_, SOCK_SEQPACKET));
     ASSIGN_OR_RETURN(ram_, create_memory_file("caravan-ram", machine.ram_pages * kPageBytes));
     ASSIGN_OR_RETURN(state_, create_memory_file("caravan-state", 0));
+    Fd disk;
+    Fd guest_agent;
+    if (fittings.disk != nullptr) {
+      Fd served;
+      ASSIGN_OR_RETURN(disk, connect_pair(served, SOCK_STREAM));
+      disk_server_.emplace(*fittings.disk, std::move(served));
+      ASSIGN_OR_RETURN(guest_agent, connect_pair(guest_agent_, SOCK_STREAM));
+    }
     // After the first three, in the order of QemuFd.
-    ASSIGN_OR_RETURN(pid_,
-                     spawn(std::move(command), {{SpawnOptions::kDevNull, SpawnOptions::kDevNull,
-                                                 complaints.get(), monitor.get(), console.get(),
-                                                 network.get(), ram_.get(), shim.get(), arena}}));
+    ASSIGN_OR_RETURN(pid_, spawn(std::move(command),
+                                 {{SpawnOptions::kDevNull, SpawnOptions::kDevNull, complaints.get(),
+                                   monitor.get(), console.get(), network.get(), ram_.get(),
+                                   shim.get(), arena, disk.get(), guest_agent.get()}}));
   }
   process_ = watch_process(pid_).value_or(Fd());
   if (!process_) return exited();
@@ -171,7 +210,10 @@ Status Qemu::exited() {
   return error(Code::kInternal, "QEMU has exited{}{}", said.empty() ? "" : ": ", said);
 }
 
-void Qemu::freeze() { ::syscall(SYS_pidfd_send_signal, process_.get(), SIGSTOP, nullptr, 0); }
+void Qemu::freeze() {
+  ::syscall(SYS_pidfd_send_signal, process_.get(), SIGSTOP, nullptr, 0);
+  disk_server_.reset();
+}
 
 Status Qemu::seal() {
   if (is_full_root()) RETURN_IF_ERROR(order(Order::kLeaveRoot).status());
@@ -296,7 +338,8 @@ Status Qemu::replace_state(std::string_view devices) {
   RETURN_IF_ERROR(call("set-action", {{"reboot", "reset"}}).status());
   RETURN_IF_ERROR(call("system_reset").status());
   while (!was_reset_) RETURN_IF_ERROR(next_message().status());
-  RETURN_IF_ERROR(call("set-action", {{"reboot", "shutdown"}}).status());
+  // One with a disk may reboot.
+  if (!disk_server_) RETURN_IF_ERROR(call("set-action", {{"reboot", "shutdown"}}).status());
   if (::pwrite(state_.get(), devices.data(), devices.size(), 0) != std::ssize(devices) ||
       ::ftruncate(state_.get(), std::ssize(devices)) != 0)
     return os_error("cannot pass a state to QEMU");

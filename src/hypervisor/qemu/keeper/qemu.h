@@ -9,9 +9,17 @@
 
 #include "base/file.h"
 #include "hypervisor/qemu/abi/machine.h"
+#include "hypervisor/qemu/keeper/disk_server.h"
 #include "hypervisor/qemu/shim/orders.h"
 
 namespace caravan::qemu {
+
+// What a guest with a disk has besides its Machine. It also has a guest agent, and may reboot.
+struct Fittings {
+  ServedDisk* disk = nullptr;
+  std::string mac;             // That its card has after a reset.
+  std::filesystem::path seed;  // A folder for cloud-init. Without one, its drive is blank.
+};
 
 // One QEMU process, which starts stopped and is killed when this is destroyed.
 //
@@ -25,10 +33,13 @@ class Qemu {
 
   // One that boots.
   static Result<std::unique_ptr<Qemu>> boot(const Machine& machine, std::vector<std::string> flags,
-                                            Await await);
-  // One that waits for `resume_from`. Its shim may map frames of this file until it is sealed.
+                                            Await await, const Fittings& fittings);
+  // The same, but its shim may map frames of this file until it is sealed.
+  static Result<std::unique_ptr<Qemu>> boot(const Machine& machine, const Fd& arena, Await await,
+                                            const Fittings& fittings);
+  // One that waits for `resume_from`. Its shim may map frames too.
   static Result<std::unique_ptr<Qemu>> stand_by(const Machine& machine, const Fd& arena,
-                                                Await await);
+                                                Await await, const Fittings& fittings = {});
   Qemu(const Qemu&) = delete;
   Qemu& operator=(const Qemu&) = delete;
   ~Qemu();
@@ -38,6 +49,7 @@ class Qemu {
   const Fd& console() const { return console_; }
   const Fd& network() const { return network_; }  // A frame to a packet.
   const Fd& ram() const { return ram_; }
+  const Fd& guest_agent() const { return guest_agent_; }  // If it has a disk.
 
   Result<Json> call(std::string_view command, const Json& arguments = Json::object());
   Result<uint64_t> order(Order::Kind kind, std::span<const Order::Run> runs = {},
@@ -63,7 +75,8 @@ class Qemu {
  private:
   explicit Qemu(Await await) : await_(std::move(await)) {}
 
-  Status start(const Machine& machine, std::vector<std::string> flags, int arena);
+  Status start(const Machine& machine, std::vector<std::string> flags, int arena,
+               const Fittings& fittings);
   std::string hear_complaints();
   Status post(std::string_view command, const Json& arguments = Json::object(), int fd = -1);
   Result<Json> next_message();
@@ -78,6 +91,8 @@ class Qemu {
   Fd network_;
   Fd shim_;
   Fd ram_;
+  Fd guest_agent_;
+  std::optional<DiskServer> disk_server_;
   Fd state_;            // Where it saves its devices. It shares our offset.
   Fd state_to_load_;    // The same file, as it reads that.
   Fd complaints_;       // Its standard error. With ours it could forge the log, or fill the disk.

@@ -1,5 +1,5 @@
 # It is loaded into a QEMU that no sanitizer knows of, so it uses none of our libraries.
-add_library(caravan-shim MODULE seal.cc shim.cc)
+add_library(caravan-shim MODULE disk_bounce.cc seal.cc shim.cc)
 target_link_libraries(caravan-shim PRIVATE PkgConfig::seccomp)
 set_target_properties(caravan-shim PROPERTIES
   PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -17,6 +17,8 @@ enum QemuFd : int {
   kRamFd,  // What backs its RAM, wherever no frame does.
   kShimFd,
   kArenaFd,  // Read-only, and only until kSeal.
+  kDiskFd,
+  kGuestAgentFd,
 };
 
 // Where the shim puts a userfaultfd, for the keeper to take. Every other descriptor is below it.

@@ -1,5 +1,5 @@
-// The shim is preloaded into stock QEMU. It is one thread, which does for the keeper the few things
-// that a process can do only to itself.
+// The shim is preloaded into stock QEMU. Apart from disk_bounce.cc it is one
+// thread, which does for the keeper the few things that a process can do only to itself.
 
 #include <dlfcn.h>
 #include <fcntl.h>

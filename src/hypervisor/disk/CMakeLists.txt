@@ -1,0 +1,1 @@
+caravan_library(disk USES caravan::sha256)

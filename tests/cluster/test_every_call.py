@@ -103,6 +103,8 @@ def test_each_call_that_changes_a_host_is_refused_to_a_viewer_and_is_an_event(cl
         call("GetPageMap", 'name: "v"')
         call("DumpVm", 'name: "v"', "dump")
         call("OpenConsole", 'name: "v"', "console", grpc.StatusCode.INVALID_ARGUMENT)
+        call("SwitchPower", 'names: "v" off: true', "stop", grpc.StatusCode.INVALID_ARGUMENT)
+        call("ExportDisk", 'name: "v"', "export", grpc.StatusCode.INVALID_ARGUMENT)
         call("PauseVms", 'names: "v" id: 1', "pause")
         call("UndoOrder", 'names: "v" id: 1', "undo")
         call("ResumeVms", 'names: "v"', "resume")

@@ -46,7 +46,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A drain ends that should go on
 
-1. **A destination whose free frames are scattered can refuse a QEMU guest that fits,** for want of mappings, since `transfer/layout.h` needs whole free blocks ([frames-as-requests.md](frames-as-requests.md#what-is-still-to-do)). It has no test.
+1. **A destination whose free frames are scattered can refuse a QEMU guest that fits,** for want of mappings, since `transfer/layout.h` needs whole free blocks ([frames-as-requests.md](frames-as-requests.md#what-is-still-to-do)). The test is `test_a_destination_whose_free_frames_are_scattered_takes_a_guest_that_fits`.
 1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and loses time before it goes on to another. Only a trial start would tell.
 1. **If a roll's drain with `--commit each` aborts half done, its retry can take the rest to another host,** and the roll ends `incomplete`. The schedule avoids a destination that has failed, and the second move does not know of the first half: `half-done-drain-leaves-a-roll-incomplete`.
 1. **120 migrations at once lose links on a busy machine.** Most links come back, but 2 of the 120 aborted in a run at a load of 135, and their VMs ran on. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
@@ -56,7 +56,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### A client waits for too long, or its request fails
 
 1. **A client may wait for up to 5 s on a short path, where P4 allows 1 s,** if clients ask for more than the link carries and the group is too large to stand still for its audit. Its loan is then kept as a last resort ([loan-windows.md](loan-windows.md)). The test is `Patience.KnownDefectALastResortKeepsToTheSecondOfP4Too`.
-1. **If the source's QEMU dies during a loan, its guest has no network until the commit,** since the keeper that has the tap ends with it ([frames-as-requests.md](frames-as-requests.md)). It has no test.
+1. **If a lent guest's keeper dies on the source, the guest has no network until the commit, and loses its memory unless that comes,** against P3. The keeper has the tap, and holds the QEMU that has the private pages ([held-qemu.md](held-qemu.md)). The test is `test_a_lent_guest_outlives_its_process_on_the_source[keeper-a]`.
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
 1. **A connection with a megabyte of writes waiting is closed if the commit comes while it proves that it is open.** The write is not executed ([the entry](busy-pipelines.md)). The test is `Order.KnownDefectNorDoesACommitCloseOneThatIsProvingItself`.
 1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced, and neither has a test.

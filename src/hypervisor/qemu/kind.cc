@@ -23,9 +23,10 @@ class QemuExecution final : public ProcessExecution {
   QemuExecution(const Environment& environment, const GuestRegion& region)
       : ProcessExecution(environment, region), annex_(region) {}
 
-  // The keeper exits as soon as it finds that QEMU has. One that it has replaced does not count.
+  // The keeper exits as soon as it finds that QEMU has. One that it has replaced does not count,
+  // and nor does one that it holds.
   bool dying() const override {
-    if (!alive()) return false;
+    if (!alive() || annex_->held) return ProcessExecution::dying();
     const int qemu = pid();
     const bool ended = is_dying(qemu) || ::getpgid(qemu) < 0;
     return (ended && qemu == pid()) || ProcessExecution::dying();

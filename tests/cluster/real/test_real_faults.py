@@ -106,6 +106,18 @@ def test_a_guest_that_has_leave_outlives_its_process_on_the_source(pair, victim)
     assert_all_ends(pair)
 
 
+def test_a_paused_guest_outlives_its_qemu(pair):
+    with Scribes(pair, PAIR) as scribes:
+        for number in (signal.SIGKILL, signal.SIGTERM):
+            dead = pair.cli("vm", "pause", "child")[0]["pid"]
+            os.kill(dead, number)
+            pair.cli("vm", "resume", "child")
+            scribes.wait_for_answers()
+            assert pair.vms()["child"]["pid"] != dead
+        assert_fit_to_move(pair, PAIR)
+    assert_all_ends(pair)
+
+
 def test_a_guest_that_dies_at_home_is_lost_alone_and_never_runs_damaged(pair):
     with Scribes(pair, ["parent"]):
         with held_at(pair, "a", "copying"):

@@ -16,8 +16,11 @@ from harness import (
     snapshot,
     wait_until,
 )
+from test_known_defects import known_defect, promise
 
 from .rig import FAMILY, HEIRLOOM, RAM, Scribes, boot_flags, shell
+
+MOST_MAPPINGS = int(Path("/proc/sys/vm/max_map_count").read_text())
 
 
 def macs(qemu):
@@ -128,7 +131,7 @@ def test_a_large_guest_that_has_rewritten_scattered_pages_moves(bridged):
     assert 0.39 < marked / keys < 0.41
 
     # A clone would take turns between the template's frames and its parent's, page by page.
-    if int(Path("/proc/sys/vm/max_map_count").read_text()) < 100_000:
+    if MOST_MAPPINGS < 100_000:
         assert "vm.max_map_count" in bridged.cli.error("vm", "clone", "large", "x", expect=FAILED)
     bridged.cli("vm", "pause", "large")  # It is growing no longer, whatever its recent rate says.
     wait_until(lambda: fits(bridged, "large", "b"), "the dry run to pass")
@@ -144,6 +147,23 @@ def fits(qemu, name, host):
     status = qemu.cli("migrate", name, "--to", host, "--dry-run", expect=None)
     assert "mappings" not in status.get("reason", "")
     return status["state"] != "refused"
+
+
+@pytest.mark.thorough
+@known_defect("a template's frames need whole free blocks", MOST_MAPPINGS < 100_000)
+def test_a_destination_whose_free_frames_are_scattered_takes_a_guest_that_fits(bridged):
+    bridged.add_host("a", "1GiB")
+    bridged.add_host("b", "2800MiB")
+    machine = ("--qemu", "--size", "1GiB", *boot_flags("keys=150000"))
+    bridged.cli("template", "create", "linux", "--host", "a", *machine)
+    bridged.create("large", "--paused")
+    bridged.cli("template", "create", "sieve", "--host", "b", "--size", "1800MiB")
+    idle = ("--private-fraction", 0.48, "--writes-per-s", 0, "--reads-per-s", 0)
+    bridged.cli("vm", "create", "sieve", "--host", "b", "--template", "sieve", *idle)
+    bridged.cli("template", "delete", "sieve", "--host", "b", "--force")
+    status = bridged.cli("migrate", "large", "--to", "b", expect=None)
+    promise("mappings" not in status["reason"], status["reason"])
+    assert status["state"] == "committed"
 
 
 def test_a_host_with_both_kinds_of_guest_is_drained_in_every_mode(qemu):

@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import os
 import random
+import signal
 import time
 
 import pytest
@@ -15,11 +16,13 @@ from faults.catalogue import DESTINATION, FAULTS, MODES, MOMENTS, SOURCE
 from faults.rig import MEMBERS, FaultPoints
 from faults.test_faulted_drains import SEED, SOAK
 from harness import PAGE, wait_until
+from test_known_defects import known_defect, promise
 
 from .rig import QemuCluster, Scribes, thorough
 from .test_real_faults import PAIR, assert_fit_to_move
 
 ON_LOAN = "on-loan"  # Clients have had answers from the destination, and no commit is near.
+KEEPERS_DEATH = known_defect("a guest's private pages end with its keeper on the source")
 _HEIRLOOM = [f"heirloom:{number}" for number in range(500)]
 
 
@@ -192,3 +195,31 @@ def test_guests_are_recalled_gently_and_by_a_cut_and_are_lent_again(drain):
         drain.wait_for_answers_on_loan()
         drain.hurry()
         assert rig.outcome(drain.id)["state"] == "committed"
+
+
+@pytest.mark.parametrize(
+    "victim, owner",
+    [
+        ("qemu", "a"),
+        thorough("qemu", "b"),
+        pytest.param("keeper", "a", marks=[pytest.mark.thorough, KEEPERS_DEATH]),
+    ],
+)
+def test_a_lent_guest_outlives_its_process_on_the_source(drain, victim, owner):
+    """It answers on loan through the source's tap, passes its audit, and can still come home."""
+    rig = drain.rig
+    with judged(drain):
+        drain.begin_long_loans("postcopy")
+        os.kill(rig.processes_of("child", "a")[victim], signal.SIGKILL)
+        if victim == "keeper":
+            rig.hosts["b"].kill()
+            rig.hosts["b"].start()
+            rig.outcome(drain.id)
+            promise(rig.vms()["child"]["state"] != "lost", "the child is lost")
+        drain.wait_for_answers_on_loan()
+        if owner == "a":
+            rig.hosts["b"].kill()
+            drain.scribes.wait_for_answers()
+        drain.heal()
+        drain.hurry()
+        assert (rig.outcome(drain.id)["state"] == "committed") == (owner == "b")

@@ -94,6 +94,7 @@ class Annex {
     // Written by the keeper. The address comes first.
     std::atomic<uint64_t> ram_address;
     std::atomic<int> qemu_pid;
+    std::atomic<bool> held;  // See Qemu::hold.
     Scrollback printed;
     std::atomic<uint64_t> keys_taken;  // Its position in `typed`.
     std::atomic<uint64_t> address;     // The IP that the guest last gave, as a packed Endpoint.

@@ -65,8 +65,9 @@ class Keeper {
       } else {
         RETURN_IF_ERROR(attend(kNever));
         // Checkpoints replace the pages of a guest that is away.
-        if (!engine_.pager->on_trial() && !is_outdated())
-          RETURN_IF_ERROR(engine_.pager->catch_up());
+        if (engine_.pager->on_trial() || is_outdated() || engine_.qemu->has_died()) continue;
+        const Status caught_up = engine_.pager->catch_up();
+        if (absl::IsCancelled(caught_up) || !engine_.qemu->has_died()) RETURN_IF_ERROR(caught_up);
       }
     }
     return stay_off();
@@ -119,7 +120,13 @@ class Keeper {
     ASSIGN_OR_RETURN(const Fd frames,
                      open_file(fmt::format("/proc/self/fd/{}", int{kFramesFd}), O_RDONLY));
     const auto await = [this](int fd) {
-      for (bool ready = false; !ready;) RETURN_IF_ERROR(attend(kNever, fd, &ready));
+      for (bool ready = false; !ready;) {
+        // Nothing stirs when a QEMU dies that is held.
+        const Qemu* const held =
+            engine_.qemu && engine_.qemu->held() ? engine_.qemu.get() : nullptr;
+        RETURN_IF_ERROR(attend(held != nullptr ? Clock::now() + 20ms : kNever, fd, &ready));
+        if (!ready && held != nullptr && held->has_died()) return engine_.qemu->exited();
+      }
       return ok();
     };
     const Fittings fittings = drive_ ? drive_->fittings() : Fittings{};
@@ -135,6 +142,7 @@ class Keeper {
   void publish(const Engine& engine) {
     annex_->ram_address = engine.pager->ram().address();
     annex_->qemu_pid = engine.qemu->pid();
+    annex_->held = false;
   }
 
   // A guest that has just arrived takes a whole processor to fault its pages in, and under TCG to
@@ -222,24 +230,30 @@ class Keeper {
   // new one, which shares the pages with the clone. If anything fails, it stays with the old one,
   // which still has them all.
   Status follow_fork() {
-    constexpr Duration kLongestWait = 10s;
+    const Status moved = replace_qemu(/*patience=*/10s);
+    if (moved.ok() || absl::IsCancelled(moved)) return moved;
+    std::cerr << fmt::format("A VM keeps its own copies of what it shared with its clone: {}\n",
+                             message_of(moved));
+    annex_->forked = false;
+    engine_.pager->take_copies();
+    return ok();
+  }
+
+  // With the guest's private pages and its last state. If it fails, the old one stays.
+  Status replace_qemu(Duration patience) {
     Engine old = std::exchange(engine_, {});
-    give_up_at_ = Clock::now() + kLongestWait;
+    give_up_at_ = Clock::now() + patience;
     Status moved = start(engine_);
     if (moved.ok()) moved = map(&old.pager->ram());
-    give_up_at_ = Clock::now() + kLongestWait;
+    give_up_at_ = Clock::now() + patience;
     if (moved.ok()) moved = load(annex_.state_number(), annex_.state());
     give_up_at_ = kNever;
-    if (absl::IsCancelled(moved)) return moved;
-    if (moved.ok()) {
-      publish(engine_);
-      retired_ = std::move(old);
-    } else {
-      std::cerr << fmt::format("A VM keeps its own copies of what it shared with its clone: {}\n",
-                               message_of(moved));
-      annex_->forked = false;
+    if (!moved.ok()) {
       engine_ = std::move(old);
+      return moved;
     }
+    publish(engine_);
+    retired_ = std::move(old);
     engine_.pager->take_copies();
     return ok();
   }
@@ -257,6 +271,8 @@ class Keeper {
   }
 
   Status run() {
+    if (!engine_.qemu->let_go()) RETURN_IF_ERROR(replace_qemu(/*patience=*/10min));
+    annex_->held = false;
     if (!boots()) {
       if (!engine_.state) RETURN_IF_ERROR(load(annex_.state_number(), annex_.state()));
       if (engine_.state != annex_.state_number()) RETURN_IF_ERROR(follow_checkpoints());
@@ -293,7 +309,10 @@ class Keeper {
     serving_ = false;
     port_.take_from_guest(engine_.qemu->network());
     RETURN_IF_ERROR(engine_.pager->leave());
-    return save(devices);
+    RETURN_IF_ERROR(save(devices));
+    // One that is on loan here has a copy at home.
+    if (!annex_->on_loan) annex_->held = engine_.qemu->hold();
+    return ok();
   }
 
   // QEMU's clock stands still with the guest, so it is put forward. Linux takes a leap of 20 s for

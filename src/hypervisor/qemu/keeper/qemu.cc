@@ -4,8 +4,10 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <poll.h>
+#include <sys/ptrace.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -182,6 +184,10 @@ Status Qemu::start(const Machine& machine, std::vector<std::string> flags, int a
 Qemu::~Qemu() {
   if (!process_) return;
   ::syscall(SYS_pidfd_send_signal, process_.get(), SIGKILL, nullptr, 0);
+  while (held_ && !wait_for(process_.get(), POLLIN, 0s)) {
+    await_trap();
+    held_ = ::ptrace(PTRACE_DETACH, pid_, nullptr, nullptr) != 0;
+  }
   wait_for(process_.get(), POLLIN, 1min);
   const std::string said = hear_complaints();
   if (!said.empty()) std::cerr << fmt::format("QEMU {} said: {}\n", pid_, said);
@@ -213,6 +219,39 @@ Status Qemu::exited() {
 void Qemu::freeze() {
   ::syscall(SYS_pidfd_send_signal, process_.get(), SIGSTOP, nullptr, 0);
   disk_server_.reset();
+}
+
+bool Qemu::hold() {
+  held_ = ::ptrace(PTRACE_SEIZE, pid_, nullptr, PTRACE_O_TRACEEXIT) == 0;
+  return held_;
+}
+
+bool Qemu::has_died() const {
+  siginfo_t trap{};
+  return held_ && ::ptrace(PTRACE_GETSIGINFO, pid_, nullptr, &trap) == 0 &&
+         (trap.si_code >> 8 == PTRACE_EVENT_EXIT || trap.si_signo == SIGTERM);
+}
+
+// Only a thread that stands at a trap can be let go. A kill moves it from one trap to the last.
+int Qemu::await_trap() const {
+  ::ptrace(PTRACE_INTERRUPT, pid_, nullptr, nullptr);
+  siginfo_t trap{};
+  while (::ptrace(PTRACE_GETSIGINFO, pid_, nullptr, &trap) != 0) {
+    if (::waitid(P_PID, pid_, &trap, WSTOPPED | WEXITED | WNOWAIT) != 0 ||
+        trap.si_code != CLD_TRAPPED)
+      return 0;
+  }
+  return trap.si_code >> 8 > 0 ? 0 : trap.si_signo;
+}
+
+bool Qemu::let_go() {
+  while (held_) {
+    const long signal = await_trap();
+    if (has_died()) return false;
+    held_ = ::ptrace(PTRACE_DETACH, pid_, nullptr, signal) != 0 &&
+            !wait_for(process_.get(), POLLIN, 0s);
+  }
+  return true;
 }
 
 Status Qemu::seal() {

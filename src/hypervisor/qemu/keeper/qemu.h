@@ -72,12 +72,21 @@ class Qemu {
   // An error that says that it has exited, and quotes it.
   Status exited();
 
+  // A guest's private pages are in QEMU's own memory. So a QEMU whose guest has stopped is *held*:
+  // it is traced, and if it is killed, Linux keeps it just short of its end, with that memory.
+  // Meanwhile only its shim may be asked anything. False if it cannot be traced.
+  bool hold();
+  bool held() const { return held_; }
+  bool has_died() const;  // Or has been sent SIGTERM, which it must not hear.
+  bool let_go();          // False if it has died. It then stays held.
+
  private:
   explicit Qemu(Await await) : await_(std::move(await)) {}
 
   Status start(const Machine& machine, std::vector<std::string> flags, int arena,
                const Fittings& fittings);
   std::string hear_complaints();
+  int await_trap() const;  // Gives the signal that is on its way to it, if any.
   Status post(std::string_view command, const Json& arguments = Json::object(), int fd = -1);
   Result<Json> next_message();
   Result<Json> next_reply();
@@ -93,6 +102,7 @@ class Qemu {
   Fd ram_;
   Fd guest_agent_;
   std::optional<DiskServer> disk_server_;
+  bool held_ = false;
   Fd state_;            // Where it saves its devices. It shares our offset.
   Fd state_to_load_;    // The same file, as it reads that.
   Fd complaints_;       // Its standard error. With ours it could forge the log, or fill the disk.

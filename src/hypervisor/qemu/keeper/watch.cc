@@ -22,7 +22,7 @@ void Watch::agent_died(Instant now) {
 bool Watch::show_life() {
   using enum ControlBlock::Query;
   if (control_.life_query == kNone) return true;
-  if (control_.booted && is_stopped(annex_->qemu_pid)) return false;
+  if (control_.booted && !annex_->held && is_stopped(annex_->qemu_pid)) return false;
   if (control_.life_query.exchange(kNone) == kWoken) agent_.ring();
   return true;
 }

@@ -5,7 +5,7 @@ endif()
 
 caravan_simulated_time()
 caravan_test(explore_test
-  SOURCES explore_test.cc client.cc etcd.cc fingerprint.cc host_steps.cc judge.cc registry_steps.cc
-    standstill_test.cc successors.cc world.cc
+  SOURCES explore_test.cc client.cc etcd.cc fingerprint.cc host_steps.cc judge.cc power_cuts.cc
+    registry_steps.cc standstill_test.cc successors.cc world.cc
   USES caravan::protocol absl::flat_hash_map)
 target_include_directories(explore_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -171,6 +171,17 @@ TEST(Exploration, TheCommitOfOneMortalGuest) {
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined"}));
 }
 
+TEST(Exploration, TheCommitOfOneGuestWithADisk) {
+  for (const bool each : {false, true}) {
+    EXPECT_THAT(explore({.guests = 1,
+                         .commit_each = each,
+                         .start = Start::kAudited,
+                         .faults = 2,
+                         .disks = true}),
+                IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined"}));
+  }
+}
+
 TEST(Exploration, TheCommitOfOneGuest) {
   EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined",

@@ -45,6 +45,7 @@ class World::Explorer {
   void link_ends(Host<P> World::*side);
   template <typename P>
   void deaths(Host<P> World::*side);
+  void power_cuts();
   bool between_list_and_word() const;
   template <typename P>
   static void restart(World& world, Host<P>& host);

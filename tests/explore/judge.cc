@@ -98,7 +98,8 @@ const char* World::unsafe() const {
       return "P3: the source runs a guest that has moved";
     if (there.standing == Standing::kResident && !moved)
       return "P3: the destination keeps a guest that is not its own";
-    if (here.standing == Standing::kLent && executes(here) && there.whole())
+    if (here.standing == Standing::kLent && executes(here) && there.whole() &&
+        !(scope_->disks && there.standing == Standing::kQuarantined))
       return "P3: a guest runs ahead on the source, though the destination has a copy";
     if (here.whole() && !moved && here.memory.version < acknowledged_[raw(guest)])
       return "P4: the source's copy lacks a write that a client saw";
@@ -140,6 +141,7 @@ const char* World::unsettled() const {
     for (const GuestIndex guest : terms_->all_guests()) {
       const Copy& copy = copy_on(host, guest);
       if (copy.standing == Standing::kQuarantined) {
+        if (has_doubtful_disk(guest)) continue;
         if (copy_on(peer_of(host), guest).whole() || contains(etcd_.deleted, guest) ||
             (host == Part::kSource && etcd_.refuses(guest)))
           return "P5: a copy stays in quarantine for no reason";

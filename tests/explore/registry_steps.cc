@@ -32,8 +32,10 @@ void World::Explorer::calls(Host<P> World::*side, size_t index) {
   const std::optional<EtcdCall>& now = (world_.*side).parties[index].call;
   if (!now) return new_call(side, index);
   if (!now->answer) {
-    may(Part::kEtcd, "etcd takes a request",
-        [&](World& next) { call(next)->answer = next.etcd_.serve(*now); });
+    may(Part::kEtcd, "etcd takes a request", [&](World& next) {
+      call(next)->answer = next.etcd_.serve(*now);
+      if (is<Recorded>(*call(next)->answer)) next.secure_disks(*call(next));
+    });
     may_fail("a request is late", [&](World& next) {
       next.etcd_.orphans.push_back(*now);
       call(next).reset();
@@ -75,10 +77,12 @@ void World::Explorer::new_call(Host<P> World::*side, size_t index) {
     if (!news) return;  // It is made again, until it brings news.
     return may(Part::kEtcd, "etcd is read", [&](World& next) {
       (next.*side).parties[index].call = {call.by, round, call.request, answer};
+      next.secure_disks(call);
     });
   }
   may("a request leaves", [&](World& next) {
     (next.*side).parties[index].call = call;
+    next.secure_disks(call);
     if (const auto* vouch = std::get_if<Vouch>(&call.request))
       next.judge_word(call.by, vouch->word);
     const auto* const decide = std::get_if<Decide>(&call.request);

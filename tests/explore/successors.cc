@@ -20,6 +20,7 @@ std::vector<Successor> World::Explorer::run() && {
   registry();
   time();
   operators();
+  power_cuts();
   return std::move(found_);
 }
 

@@ -61,6 +61,7 @@ World::World(const Scope& scope)
   destination_.copies.assign(guests, {Standing::kArriving, false, Instant{}});
   destination_.parties.push_back({DestinationProtocol(*terms_), all});
   etcd_.rounds = {{all}};
+  if (scope.disks) source_.files = destination_.files = std::vector<Copy>(guests);
   for (const Event& event : {Event(Offered{}), Event(Admitted{}), Event(Built{})}) {
     step(source_, 0, event);
     step(destination_, 0, event);
@@ -72,7 +73,7 @@ void World::lend_and_audit() {
   const Guests all = terms_->all_guests();
   step(source_, 0, Renew{now_, kShortestLease});
   for (const GuestIndex guest : all) {
-    step(source_, 0, Due{guest});
+    step(source_, 0, Due{guest, scope_->lendable});
     step(source_, 0, Paused{guest});
   }
   for (const Message& message : link_.forward) step(destination_, 0, message.event);

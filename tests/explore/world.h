@@ -78,7 +78,8 @@ struct Host {
   Life life = Life::kUp;
   bool linked = true;
   std::vector<Event> local;  // What its guests have yet to tell the agent, in any order.
-  Guests vouched_for;  // For the judge: it has had the other host's word that these are alive.
+  Guests vouched_for;       // For the judge: it has had the other host's word that these are alive.
+  std::vector<Copy> files;  // If guests have disks: the round that each one's file names.
 };
 
 // What etcd holds of a round that has a record.
@@ -158,6 +159,7 @@ struct Scope {
   bool parts_stand_still = true;  // Or else only the whole world does.
   bool mortal = false;            // Their memory dies with their processes.
   bool lendable = true;
+  bool disks = false;  // They outlast a power cut.
 };
 
 struct Successor;
@@ -198,6 +200,7 @@ class World {
   void take_up(Host<DestinationProtocol>& host, uint32_t round);
   void lend_and_audit();
   Guests dead_by_etcd() const;
+  void secure_disks(const EtcdCall& call);
 
   // The client.
   bool is_queued(GuestIndex guest) const;
@@ -217,6 +220,7 @@ class World {
   void judge_abort_by_source(uint32_t round);
   std::optional<Part> settled_owner(GuestIndex guest) const;
   bool parted() const;
+  bool has_doubtful_disk(GuestIndex guest) const;
   bool needs_operator() const;
   void judge_need_of_operator();
 

@@ -1,5 +1,7 @@
 #include "agent/vms/console.h"
 
+#include "agent/vms/vms.h"
+
 namespace caravan {
 
 Result<api::ConsoleReply> ConsoleSession::exchange(const api::ConsoleRequest& request) {
@@ -8,6 +10,7 @@ Result<api::ConsoleReply> ConsoleSession::exchange(const api::ConsoleRequest& re
   if (first) name_ = request.name();
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host_.owned(name_));
   if (vm->observer != nullptr) return host_.idle(name_).status();
+  RETURN_IF_ERROR(check_on(*vm));
   Console* const console = vm->instance().console();
   if (console == nullptr) return invalid("VM {} is simulated, and has no console", name_);
   if (first) vm_ = vm;

@@ -36,12 +36,6 @@ void wait_for_disks(Host& host, const std::vector<std::shared_ptr<Vm>>& vms) REQ
   }
 }
 
-Status check_on(const Vm& vm) {
-  if (!vm.powered_off()) return ok();
-  return error(Code::kFailedPrecondition, "VM {0} is stopped; see `caravan vm start {0}`",
-               vm.name());
-}
-
 Status wait_until_stopped(Host& host, const Vm& vm) REQUIRES(host_lock) {
   if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
   return error(Code::kFailedPrecondition, "VM {} does not stop: its process has died or is frozen",
@@ -136,6 +130,12 @@ Status tombstone(HostRegistry& registry, const Doomed& doomed) {
 }
 
 }  // namespace
+
+Status check_on(const Vm& vm) {
+  if (!vm.powered_off()) return ok();
+  return error(Code::kFailedPrecondition, "VM {0} is stopped; see `caravan vm start {0}`",
+               vm.name());
+}
 
 Instant prolong_stop(Host& host, const Vm& vm) {
   if (vm.paused() || vm.metadata().quarantined || vm.metadata().standing != Standing::kResident)

@@ -14,6 +14,8 @@
 
 namespace caravan {
 
+Status check_on(const Vm& vm);  // FAILED_PRECONDITION if it is powered off.
+
 // Pauses and resumes VMs. It remembers each VM's latest orders, so that a command which has failed
 // on another host can take back its own order, and nobody else's.
 class PauseOrders {

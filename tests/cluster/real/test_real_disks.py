@@ -119,7 +119,8 @@ def test_a_disk_that_is_not_listed_keeps_its_host_from_being_empty(cloud, tmp_pa
     (folder,) = cloud.folders()
     (folder / "vm").rename(tmp_path / "vm")
     host.start()
-    assert f"the disk in {folder}" in cloud.cli.error("drain", "a", "--to", "b", expect=FAILED)
+    said = cloud.cli.run("drain", "a", "--to", "b", expect=FAILED).stdout.decode()
+    assert f"the disk in {folder}" in said
     host.kill()
     (tmp_path / "vm").rename(folder / "vm")
     host.start()

@@ -22,10 +22,10 @@ from time import monotonic as now
 
 import cluster as clusters
 from clients import decode
-from cluster import BIN, Cluster, wait_for
+from cluster import BIN, RELEASE, Cluster, wait_for
 from faults import Faults
 from plan import DESTINATION_POINTS, MODES, SOURCE_POINTS, pick
-from record import FINAL, HOSTS, IP, MEMBERS, Recorder
+from record import FINAL, GUESTS_NETWORK, HOSTS, IP, MEMBERS, Recorder
 
 ORDERS = dict(
     create=5,
@@ -87,7 +87,7 @@ class ChurnCluster(Cluster):
     def start_agent(self, host):
         port = random.choice((7400, 7400, 7410)) if "new_port" in self.settings else 7400
         command = [
-            BIN / "caravan",
+            self.program[host],
             "agent",
             "--name",
             host,
@@ -107,7 +107,24 @@ class ChurnCluster(Cluster):
             "store_file" in self.settings
         )
         command += ["--guest-ports", "20000-23999"] * ("few_ports" in self.settings)
+        command += ["--bridge", "bridge0"] * ("bridge" in self.settings)
         self._spawn(host, command, CARAVAN_FAULT_POINTS=str(self.scratch / f"points-{host}"))
+
+    def _start(self):
+        if "bridge" in self.settings:
+            self.lay_cables()
+        super()._start()
+
+    def lay_cables(self):
+        """Joins a bridge on each host to a switch of the operator's, which no fault cuts."""
+        switch = ["link add switch address 02:00:00:00:00:01 up type bridge"]
+        switch += [f"address add {GUESTS_NETWORK}.0.1/16 dev switch"]
+        for host in HOSTS:
+            switch += [f"link add cable-{host} up master switch type veth peer cable netns {host}"]
+        clusters.shell("operator", "ip -batch -", "\n".join(switch))
+        for host in HOSTS:
+            bridge = "link add bridge0 up type bridge\nlink set cable up master bridge0"
+            clusters.shell(host, "ip -batch -", bridge)
 
     def is_healthy(self, member):
         return self.raw("rule", "list", "--etcd", f"https://{IP[member]}:2379").returncode == 0
@@ -140,7 +157,8 @@ class Churn:
     def __init__(self, plan, folder, recorder):
         self.plan, self.note = plan, recorder.note
         ChurnCluster.settings = plan["settings"]
-        self.cluster = cluster = ChurnCluster(folder, recorder, long_links=False)
+        programs = RELEASE if "release" in plan["settings"] else BIN
+        self.cluster = cluster = ChurnCluster(folder, recorder, False, programs)
         self.harmful = False
         command = [
             sys.executable,

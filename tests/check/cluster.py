@@ -23,6 +23,7 @@ from time import monotonic as now
 from record import HOSTS, IP, MEMBERS, log_time
 
 BIN = Path(os.environ.get("CARAVAN_BIN", "build/bin")).resolve()
+RELEASE = Path(os.environ.get("CARAVAN_RELEASES", "build-releases"), "0.2.0/build/bin").resolve()
 CAP_FRAMES = 24576
 ETCD = ",".join(f"https://{IP[member]}:2379" for member in MEMBERS)
 METRICS = {
@@ -33,6 +34,7 @@ METRICS = {
     "waiting": "vms_waiting_for_memory",
     "etcd": "etcd_up",
 }
+PROGRAMS = ("caravan", "caravan-guest", "caravan-keeper", "qemu-system-x86_64", "etcd")
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -53,6 +55,10 @@ def shell(node, command, text=None):
     ).stdout
 
 
+def parent_of(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
 def send(pids, number):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
@@ -60,8 +66,9 @@ def send(pids, number):
 
 
 class Cluster:
-    def __init__(self, folder, recorder, long_links):
+    def __init__(self, folder, recorder, long_links, programs=BIN):
         self.folder, self.note = folder, recorder.note
+        self.program = dict.fromkeys(IP, programs / "caravan")  # What each node starts next.
         self.scratch = folder / "scratch"
         self.processes, self.ended_by_us, self.wire = {}, set(), None
         self.arenas = {}
@@ -150,7 +157,7 @@ class Cluster:
         return ["--name", member, "--members", members, "--data-dir", self.scratch / member]
 
     def start_member(self, member):
-        command = [BIN / "caravan", "etcd", "serve", "--listen", f"{IP[member]}:2379"]
+        command = [self.program[member], "etcd", "serve", "--listen", f"{IP[member]}:2379"]
         self._spawn(member, command + self.member_flags(member), GOMAXPROCS="2")
 
     def leader(self):
@@ -162,7 +169,7 @@ class Cluster:
         return max(MEMBERS, key=lambda member: int(terms[member][-1]) if terms[member] else 0)
 
     def start_agent(self, host):
-        command = [BIN / "caravan", "agent", "--name", host, "--memory", f"{CAP_FRAMES * 4}KiB"]
+        command = [self.program[host], "agent", "--name", host, "--memory", f"{CAP_FRAMES * 4}KiB"]
         command += [
             "--listen",
             f"{IP[host]}:7400",
@@ -193,8 +200,8 @@ class Cluster:
                 if os.stat(f"/proc/{pid}/ns/net").st_ino != namespace:
                     continue
                 words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                if words[0].endswith(("caravan", "caravan-guest", "etcd")) and (
-                    not vm or words[-3:-1] == ["--vm", vm]
+                if words[0].endswith(PROGRAMS) and (
+                    not vm or ("--vm", vm) in itertools.pairwise(words) or parent_of(pid) in found
                 ):
                     found.append(pid)
         return found
@@ -236,7 +243,9 @@ class Cluster:
         words, start = list(map(str, words)), now()
         with open(self.scratch / f"stderr-{threading.get_ident()}", "w+") as errors:
             process = subprocess.Popen(
-                [BIN / "caravan", *words, "-o", "json"], stdout=subprocess.PIPE, stderr=errors
+                [self.program["operator"], *words, "-o", "json"],
+                stdout=subprocess.PIPE,
+                stderr=errors,
             )
             if started:
                 started(process, Path(errors.name))
@@ -265,8 +274,8 @@ class Cluster:
             **tags,
         )
 
-    def must(self, *words):
-        result = self.command(*words)
+    def must(self, *words, **options):
+        result = self.command(*words, **options)
         assert (
             result["code"] == 0
         ), f"`caravan {' '.join(result['words'])}` failed: {result['said']}"
@@ -277,7 +286,7 @@ class Cluster:
         return value if isinstance(value, list) else []
 
     def raw(self, *words):
-        return subprocess.run([BIN / "caravan", *words], capture_output=True, timeout=45)
+        return subprocess.run([self.program["operator"], *words], capture_output=True, timeout=45)
 
     def http(self, host, path):
         """The status, which is 0 if there is no answer, and the text."""

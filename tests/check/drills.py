@@ -18,9 +18,12 @@ import churn
 import drills_emptying
 import drills_fleet
 import drills_ledger
+import drills_guests
 import drills_limits
 import drills_moves
 import drills_orders
+import drills_service
+import drills_upgrade
 import redis
 from cluster import CAP_FRAMES, wait_for
 from faults import Faults
@@ -33,8 +36,11 @@ SETS = (
     drills_orders.DRILLS,
     drills_ledger.DRILLS,
     drills_emptying.DRILLS,
+    drills_service.DRILLS,
+    drills_upgrade.DRILLS,
+    drills_guests.REAL_DRILLS,
 )
-DRILLS = {each.__name__: each for drills in SETS for each in drills}
+DRILLS = {each.__name__: each for drills in (*SETS, drills_guests.LARGE_DRILLS) for each in drills}
 
 
 def draw(seed):
@@ -45,6 +51,8 @@ def draw(seed):
     plan["orders"] |= dict(
         retire=0, revoke=0, template=0, drain=0
     )  # For the drills with operators.
+    for name in names:  # Some need a cluster of another kind.
+        plan |= getattr(DRILLS[name], "needs", {})
     return plan | {"apart": 0}
 
 

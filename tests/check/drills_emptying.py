@@ -6,13 +6,15 @@ import contextlib
 import itertools
 import shutil
 import signal
+import subprocess
 import time
 from time import monotonic as now
 
 from cluster import CAP_FRAMES, wait_for
-from drills_ledger import PAGES, Ledger
+from drills_ledger import PAGE, PAGES, Ledger
 
 HABITS = "brief once deep quitter".split()
+HALF_PRIVATE = ["--writes-per-s", 100, "--cow-fraction", 0, "--private-fraction", 0.5]
 SECONDS = 100
 ORDER_FAULTS = (
     "agent_kill agent_freeze host_freeze cut cut_one_way reset no_etcd no_etcd_replies isolate"
@@ -21,19 +23,37 @@ ORDER_FAULTS = (
 SAVE_FAULTS = "no_etcd no_etcd_replies isolate member_kill member_freeze".split()
 
 
+def look_up_addresses(stage, books):
+    """A host that has been switched off sends no client on."""
+    while not books[0].done.wait(2):
+        listed = {vm["name"]: vm["address"] for vm in stage.cluster.listing("vm")}
+        for book in books:
+            if (address := listed.get(book.vm.name)) and address != book.addresses[-1]:
+                book.addresses.append(address)
+
+
+def ledger_pages(stage, vm):
+    """The start of its dump, if it runs."""
+    if stage.shown(vm).get("state") != "running":
+        return b""
+    words = [stage.cluster.program["operator"], "vm", "dump", vm.name]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as dump:
+        return dump.stdout.read(PAGES * PAGE)
+
+
 @contextlib.contextmanager
-def ledgers_on_a(stage, count, saw):
+def ledgers_on_a(stage, count, saw, template="big", flags=HALF_PRIVATE):
     """Gives that many VMs with their clients. In the end, `saw` has what the ledgers show."""
-    flags = ["--writes-per-s", 100, "--cow-fraction", 0, "--private-fraction", 0.5]
     vms = [
-        stage.vm(clients=False, flags=[*flags, "--label", f"priority={-number}"])
+        stage.vm("a", template, clients=False, flags=[*flags, "--label", f"priority={-number}"])
         for number in range(count)
     ]
     for vm, page in itertools.product(vms, range(PAGES)):
         assert stage.ask(vm.address, "SET", page, "") == "OK"
     books = [Ledger(vm, stage.rng.random()) for vm in vms]
-    with concurrent.futures.ThreadPoolExecutor(32) as pool, contextlib.ExitStack() as ending:
+    with concurrent.futures.ThreadPoolExecutor(64) as pool, contextlib.ExitStack() as ending:
         clients = [pool.submit(b.client, *each) for b in books for each in enumerate(HABITS)]
+        clients.append(pool.submit(look_up_addresses, stage, books))
         for book in books:
             ending.callback(book.done.set)
         yield vms
@@ -43,8 +63,7 @@ def ledgers_on_a(stage, count, saw):
     for each in clients:
         each.result()
     for book in books:
-        runs = stage.shown(book.vm).get("state") == "running"
-        book.close(stage.cluster.raw("vm", "dump", book.vm.name).stdout if runs else b"")
+        book.close(ledger_pages(stage, book.vm))
         saw["writes"].append(book.counts["writes"])
         for what in ("lost", "executed", "disorder"):
             saw[what] += book.wrong[what][:2]

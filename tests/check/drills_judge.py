@@ -330,6 +330,29 @@ def save_ledger(saw, history):
     yield 91, not saw.missing and not saw.twice
 
 
+def kept_all(promise):
+    """The judge of a drill in which nothing excuses a missing VM or an untrue report."""
+
+    def judge_drill(saw, history):
+        yield from JUDGES["ledger"](saw, history)
+        yield promise, not saw.missing and not saw.untrue and not saw.hung
+
+    return judge_drill
+
+
+KEEP_ALL = {
+    "to_disk_ledger": 92,
+    "shutdown_ledger": 92,
+    "roll_ledger": 93,
+    "rebalance_ledger": 94,
+    "upgrade_ledger": 95,
+    "real_moves": 96,
+    "real_saves": 96,
+    "large_ledger": 89,
+}
+JUDGES |= {name: kept_all(promise) for name, promise in KEEP_ALL.items()}
+
+
 @judges
 def busy_roll(saw, history):
     for (host, start, end), life in itertools.product(saw.hooks, history.served):

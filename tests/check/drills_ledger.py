@@ -178,7 +178,7 @@ def disturb_the_copy(kinds, more, stage, begin, vms, hosts):
     return id
 
 
-def disturb_the_commit(stage, begin, vms, hosts):
+def disturb_the_commit(stage, begin, vms, hosts, spared=None):
     rng, point = stage.rng, stage.rng.choice(("committing", *DESTINATION_POINTS * 2))
     host = hosts[point in DESTINATION_POINTS]
     (marker := stage.cluster.scratch / f"points-{host}" / point).touch()
@@ -186,7 +186,7 @@ def disturb_the_commit(stage, begin, vms, hosts):
     held = id and wait_for(lambda: stage.cluster.is_stopped(host), 10, 0.002)
     marker.unlink(missing_ok=True)
     if held:
-        kinds = [rng.choice([each for each in FAULTS if each not in ("pause", "cancel")])]
+        kinds = [rng.choice([each for each in FAULTS if each not in ("pause", "cancel", spared)])]
         kinds += rng.sample(SECOND_FAULTS[:-1], rng.randint(0, 1))
         for kind in (each for each in kinds if each != "agent_stop"):
             disturb(stage, id, vms, hosts, kind)

@@ -1,7 +1,7 @@
 """Shows that the judge accepts each drill's sound outcome, and rejects each planted lie."""
 
 from churn_selftest import LIFE, Sample
-from drills_judge import JUDGES, judge
+from drills_judge import JUDGES, KEEP_ALL, judge
 
 HOOKS = {"a": [30, 31], "b": [5, 6], "c": [8, 9]}
 KEPT = {"data": 3, "http": 5, "api": 10}
@@ -197,6 +197,12 @@ CASES = {
         (57, dict(broken=["v1"])),
     ],
 }
+for name, promise in KEEP_ALL.items():
+    CASES[name] = [
+        dict(lost=[], disorder=[], executed=[], missing=[], untrue=[], hung=[]),
+        (3, dict(lost=["v1 0"])),
+        *((promise, {what: ["v1"]}) for what in ("missing", "untrue", "hung")),
+    ]
 
 
 def violations(name, saw):

@@ -13,6 +13,7 @@ from time import monotonic as now
 HOSTS = ("a", "b", "c")
 MEMBERS = ("e1", "e2", "e3")
 IP = {node: f"10.77.0.{number}" for number, node in enumerate(("operator", *HOSTS, *MEMBERS), 1)}
+GUESTS_NETWORK = "10.78"  # Real guests have addresses of their own.
 FINAL = ("committed", "aborted", "refused")
 NODE_AT = {address: node for node, address in IP.items()}
 

@@ -1,0 +1,206 @@
+"""Drills that save, shut down, roll and even out hosts under faults, while clients keep ledgers.
+
+No fault destroys a copy. A host loses its power only once Caravan has said that it may.
+"""
+
+import concurrent.futures
+import signal
+
+from cluster import CAP_FRAMES, wait_for
+from drills_emptying import ORDER_FAULTS, leave_room, ledgers_on_a, rounds, running, strike
+from plan import DESTINATION_POINTS, MODES, SOURCE_POINTS
+from record import HOSTS
+
+KEYS = ("missing", "untrue", "hung")
+
+
+def under_faults(stage, words, gap, kinds=ORDER_FAULTS, meanwhile=lambda: None):
+    """Runs a command, and strikes up to three times, at most `gap` seconds apart.
+
+    The last fault may still be on when this returns the command's record.
+    """
+    rng = stage.rng
+
+    def ends_within(seconds):
+        return wait_for(lambda: meanwhile() or command.done(), seconds, 0.01)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        command = pool.submit(stage.cluster.command, *words, timeout=240)
+        for _ in range(rng.randint(0, 3)):
+            if ends_within(rng.uniform(0, gap)):
+                break
+            strike(stage, rng.choice(kinds), *rng.sample(HOSTS, 2))
+            if wait_for(command.done, rng.choice((0.1, 0.5, 2, 5)), 0.01):
+                break
+            stage.heal()
+        ends_within(250)
+    return command.result()
+
+
+def reboot(stage, *hosts):
+    stage.healing.close()
+    for host in hosts:
+        strike(stage, "power_off", host)
+    stage.heal()
+
+
+def take_stock(stage, vms, saw, done=None):
+    """Notes the VMs that do not run once all is healed. Returns the hosts of those that do."""
+    stage.heal()
+    wait_for(stage.is_settled, 60, 0.3)
+    wait_for(lambda: {vm.name for vm in vms} <= set(running(stage)), 30, 0.3)
+    hosts = running(stage)
+    for shown in (stage.shown(vm) for vm in vms if vm.name not in hosts):
+        saw["missing"].append([shown.get(key) for key in ("name", "host", "state", "note")])
+    if done:
+        saw["ends"].append(done["code"])
+        saw["hung"] += [done["words"]] * done["hung"]
+    return hosts
+
+
+def resume_saved(stage):
+    """What the guide tells an operator to do if the host is not switched off after all."""
+    for vm in stage.cluster.listing("vm"):
+        if vm["state"] == "saved":
+            stage.command("vm", "resume", vm["name"])
+
+
+def save_a(stage, vms, saw, gap):
+    """Drains to the disk, with or without neighbours, and reboots the host on its word."""
+    flags = stage.rng.choice(([], [], ["--split"], ["--deadline", "1s"], ["--to", "b"]))
+    flags = [*flags, "--bandwidth", "100mbit"] if flags else []
+    done = under_faults(stage, ["drain", "a", "--to-disk", *flags], gap)
+    report = done["value"] or {}
+    if done["code"] == 0:
+        reboot(stage, "a")
+    else:
+        stage.heal()
+        wait_for(stage.is_settled, 60, 0.3)
+        resume_saved(stage)
+    hosts = take_stock(stage, vms, saw, done)
+    moved, saved = (set(report.get(key, [])) for key in ("committed_vms", "saved_vms"))
+    saw["untrue"] += [f"{name} has not moved" for name in moved if hosts.get(name) == "a"]
+    saw["untrue"] += [f"{name} was not saved" for name in saved if hosts.get(name, "a") != "a"]
+    if done["code"] == 0:
+        saw["untrue"] += [f"{vm.name} is not named" for vm in vms if vm.name not in moved | saved]
+
+
+def one_to_disk(stage, saw):
+    leave_room(stage, stage.rng.choice((0, 13, 4)))
+    with ledgers_on_a(stage, 4, saw) as vms:
+        save_a(stage, vms, saw, gap=stage.rng.choice((0.15, 0.4, 1)))
+    leave_room(stage, 0)
+
+
+def to_disk_ledger(stage):
+    """Faults strike during `drain --to-disk`, whose neighbours have room for all, some or none."""
+    return rounds(stage, one_to_disk, *KEYS)
+
+
+def shut_down_in_a_move(stage, vms, saw, mbit):
+    """Either host of a move, or both, shuts down at some step of it, as systemd would have it."""
+    rng, cluster = stage.rng, stage.cluster
+    point = rng.choice((*SOURCE_POINTS, *DESTINATION_POINTS, None, None))
+    holder = "b" if point in DESTINATION_POINTS else "a"
+    marker = cluster.scratch / f"points-{holder}" / str(point)
+    marker.touch()
+    flags = ["--mode", rng.choice(MODES), "--commit", rng.choice(("group", "each")), "--detach"]
+    stage.must("drain", "a", "--to", "b", "--bandwidth", f"{mbit}mbit", *flags)
+    wait_for(lambda: cluster.is_stopped(holder), 15 if point else rng.uniform(0, 1.5), 0.002)
+    marker.unlink(missing_ok=True)
+    if rng.random() < 0.5:
+        kinds = "cut reset no_etcd no_etcd_replies isolate member_kill etcd_freeze".split()
+        strike(stage, rng.choice(kinds), *rng.sample("ab", 2))
+    agents = {host: cluster.processes[host] for host in rng.choice(("a", "b", "ab"))}
+    stage.note("disturbance", kind="shutdown", host=list(agents), point=point)
+    for agent in agents.values():
+        cluster.ended_by_us.add(agent)
+        agent.send_signal(signal.SIGPWR)
+    cluster.processes[holder].send_signal(signal.SIGCONT)
+
+    def all_are_off():
+        for host in [host for host, agent in agents.items() if agent.poll() is not None]:
+            saw["ends"].append((point, host, agents.pop(host).returncode))
+            outages.append(stage.faults.power_off(host, None, {"folder": "kept"}, {}))
+            outages[-1].__enter__()
+        return not agents
+
+    outages = []
+    wait_for(all_are_off, rng.choice((1, 8)), 0.005)
+    stage.healing.close()
+    wait_for(all_are_off, 20, 0.005)
+    while outages:  # One that waits for its peer gets that back.
+        outages.pop().__exit__(None, None, None)
+        wait_for(all_are_off, 60 * (not outages), 0.005)
+    saw["hung"] += [f"the shutdown of {host} at {point}" for host in agents]
+    take_stock(stage, vms, saw)
+
+
+def one_shutdown(stage, saw):
+    with ledgers_on_a(stage, 3, saw) as vms:
+        shut_down_in_a_move(stage, vms, saw, mbit=100)
+
+
+def shutdown_ledger(stage):
+    """A host shuts down in mid-drain, perhaps under a fault, and loses its power at the end."""
+    return rounds(stage, one_shutdown, *KEYS)
+
+
+def one_roll(stage, saw):
+    rng, asking, serviced = stage.rng, stage.cluster.scratch / "asking", []
+    asking.mkdir(exist_ok=True)
+    hook = f'touch {asking}/"$1"; while [ -e {asking}/"$1" ]; do sleep 0.05; done'
+
+    def service():
+        for request in list(asking.iterdir()):
+            serviced.append(request.name)
+            reboot(stage, request.name)
+            request.unlink()
+
+    room = rng.choice((21, 13, 4))  # The VMs are split, some are saved, or all are.
+    leave_room(stage, room)
+    with ledgers_on_a(stage, 4, saw) as vms:
+        words = ["fleet", "roll", "--expect-restart", "--exec", hook, "--bandwidth", "100mbit"]
+        words += ["--backoff", "200ms", "--retries", 9, *["--to-disk"] * (room < 21)]
+        done = under_faults(stage, words, 3, meanwhile=service)
+        stage.heal()
+        if done["code"]:
+            saw["halts"].append(done["said"])
+            stage.command("fleet", "cancel")
+            resume_saved(stage)
+        take_stock(stage, vms, saw, done)
+        if len(set(serviced)) < (len(serviced) if done["code"] else max(len(serviced), 3)):
+            saw["untrue"].append(f"code {done['code']} after the hooks of {serviced}")
+    leave_room(stage, 0)
+
+
+def roll_ledger(stage):
+    """A roll must split or save, its hooks cut the power, and faults strike in between."""
+    return rounds(stage, one_roll, *KEYS, "halts")
+
+
+def one_rebalance(stage, saw):
+    with ledgers_on_a(stage, 7, saw) as vms:
+        done = under_faults(stage, ["fleet", "rebalance", "--bandwidth", "60mbit"], 2)
+        hosts, report = take_stock(stage, vms, saw, done), done["value"] or {}
+        said = {vm.name: "a" for vm in vms}
+        for move in (each for each in report.get("moves", []) if each["state"] == "committed"):
+            said |= dict.fromkeys(move["vms"], move["destination"])
+        if done["code"] == 0 and hosts != said:
+            saw["untrue"].append(f"the VMs are on {hosts}, and not on {said}")
+        used = {each["name"]: each["frames_used"] for each in stage.must("host", "list")}
+        shares = [used[each["name"]] / CAP_FRAMES for each in report.get("hosts", [])]
+        spread = max((abs(share - sum(shares) / len(shares)) for share in shares), default=0)
+        if report.get("balanced") and spread > 0.055:  # The clients' pages are split meanwhile.
+            saw["untrue"].append(f"{shares} is called even")
+    stage.command("template", "prune", "--host", "b")
+    stage.command("template", "prune", "--host", "c")
+    stage.stock()
+
+
+def rebalance_ledger(stage):
+    """One host has all the VMs, and faults strike while they are spread out."""
+    return rounds(stage, one_rebalance, *KEYS)
+
+
+DRILLS = (to_disk_ledger, shutdown_ledger, roll_ledger, rebalance_ledger)

@@ -34,7 +34,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
-1. **A `vm label` can exit with 0 and leave no event,** if its machine hears nothing from the members just then. The event is a write of its own, after the labels' ([check-of-0.3.0.md](check-of-0.3.0.md)). It has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends

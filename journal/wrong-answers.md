@@ -54,6 +54,16 @@ option of the type FILE or DIR. A path that exists passes, so an agent that has 
 `--store-file` took an unmarked file of exactly the store's size for one of 0.1.0. It no longer does. Where there are no extended attributes,
 the mark is the sticky bit. The tests are in `test_meant_files.py`.
 
+## An order without an event
+
+What the command line writes to the registry itself, it then records by a second write. If the members were silent for just that one, the command warned
+and exited with 0. That was seen with `vm label`, and held for cordons, rules, rolls, certificates and the deletion of a host alike.
+
+To put the event into the order's own transaction would outlive even a killed command. But half of these orders know what to say only once they have acted,
+and a roll's transactions are near etcd's limit on operations. So the client keeps an event that met silence, and the program tries once more at its end.
+If that fails too, the exit code is 1, and the error says that the order has been carried out. The tests are
+`test_an_event_that_meets_silence_is_recorded_once_the_members_answer` and `test_an_order_that_has_left_no_event_does_not_exit_with_0`.
+
 ## A stalled dump
 
 A paused VM was busy for as long as its dump took. A deadline would have failed slow readers and still have held a drain up. Now the dump holds

@@ -112,8 +112,9 @@ Result<bool> is_of_authority(const Security& holder, const fs::path& directory) 
          signed_by(authority.get(), parse_certificate(holder->credentials()->certificate).get());
 }
 
-Result<Client> connect_to_cluster_of(const fs::path& directory, const Settings& settings) {
-  ASSIGN_OR_RETURN(Client client, connect_with(settings));
+Result<Client> connect_to_cluster_of(const fs::path& directory, const Settings& settings,
+                                     const Program& program) {
+  ASSIGN_OR_RETURN(Client client, program.connect(settings));
   ASSIGN_OR_RETURN(const bool ours, is_of_authority(client.security(), directory));
   if (ours) return client;
   return invalid("the cluster at {} is not that of {}", settings.etcd_urls, directory.string());
@@ -254,7 +255,7 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
   // If this fails, a revoked holder may get a renewal, which agents refuse like the rest of its
   // line.
   const Result<Client> client =
-      settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
+      settings.ok() ? connect_to_cluster_of(directory, *settings, program) : settings.status();
   const bool answers = client.ok() && fetch_revocations(*client, directory).ok();
   ASSIGN_OR_RETURN(const std::vector<Issued> chosen, choose_for_renewal(flags, directory));
   std::vector<Issued> renewed;
@@ -282,7 +283,7 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
   const auto deliver = [&]() -> Result<Delivery> {
     // The operator's own certificate may have been renewed just now.
     RETURN_IF_ERROR(settings.status());
-    ASSIGN_OR_RETURN(const Client afresh, connect_to_cluster_of(directory, *settings));
+    ASSIGN_OR_RETURN(const Client afresh, connect_to_cluster_of(directory, *settings, program));
     RETURN_IF_ERROR(publish_renewals(afresh, of_hosts).status());
     record(afresh, {"renew-certificates", describe(holders), "", hosts_among(holders)});
     return deliver_renewals(afresh, directory, of_hosts);
@@ -325,7 +326,7 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
 
   // Another copy of the folder may have revoked somebody, or given a revoked name out again.
   const Result<Client> client =
-      settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
+      settings.ok() ? connect_to_cluster_of(directory, *settings, program) : settings.status();
   const Status fetched = client.ok() ? fetch_revocations(*client, directory) : client.status();
   const Result<std::set<std::string>> fleet = fetched.ok() ? hosts_of_fleet(*client) : fetched;
   if (absl::IsPermissionDenied(fleet.status())) return fleet.status();
@@ -349,7 +350,7 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
 Result<Report> publish(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
   ASSIGN_OR_RETURN(const Settings settings, settings_for(directory, program));
-  ASSIGN_OR_RETURN(const Client client, connect_to_cluster_of(directory, settings));
+  ASSIGN_OR_RETURN(const Client client, connect_to_cluster_of(directory, settings, program));
   ASSIGN_OR_RETURN(const bool revoked, publish_revocations(client, directory));
   if (revoked) record(client, {"publish-certificates", "the list of revoked certificates"});
   ASSIGN_OR_RETURN(const std::vector<Issued> renewals, renewals_in(directory));

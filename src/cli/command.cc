@@ -205,9 +205,14 @@ Result<Settings> Program::settings() const {
 
 Result<Client> Program::connect() const {
   ASSIGN_OR_RETURN(const Settings complete, settings());
-  ASSIGN_OR_RETURN(const Client client, connect_with(complete));
-  client_ = client;
-  return client;
+  return connect(complete);
+}
+
+Result<Client> Program::connect(const Settings& settings) const {
+  RETURN_IF_ERROR(start_grpc());
+  ASSIGN_OR_RETURN(Client client, Client::connect(settings));
+  if (client.security()) std::ranges::for_each(client.security()->warnings(), warn);
+  return clients_.emplace_back(std::move(client));
 }
 
 void Program::choose_with(CLI::App& command, Action action) {
@@ -236,9 +241,17 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
   const CLI::Option& output = *root_.get_option("--output");
   wants_json_ = !output.empty() && output.as<std::string>() == "json";
   Result<Report> report = chosen_();
+  for (const Client& client : clients_) {
+    if (!report.ok() || report->exit != Exit::kDone) break;
+    if (const Status recorded = client.record(); !recorded.ok()) {
+      warn("the order has been carried out all the same, but may have left no event: " +
+           message_of(recorded));
+      report->exit = Exit::kFailed;
+    }
+  }
   if (report.ok() || is_unsettled(report.status())) return report;
   // Whichever step has met silence, an earlier one may have had its effect.
-  const bool acted = client_ && client_->has_sent_orders();
+  const bool acted = std::ranges::any_of(clients_, &Client::has_sent_orders);
   return with_suggestion(acted ? with_doubt(report.status()) : report.status(), *this);
 }
 
@@ -301,13 +314,6 @@ void add_all_commands(Program& program) {
   add_bench_command(program);
   add_help_command(program);
   add_complete_command(program);
-}
-
-Result<Client> connect_with(const Settings& settings) {
-  RETURN_IF_ERROR(start_grpc());
-  ASSIGN_OR_RETURN(Client client, Client::connect(settings));
-  if (client.security()) std::ranges::for_each(client.security()->warnings(), warn);
-  return client;
 }
 
 void record(const Client& client, const Deed& deed) {

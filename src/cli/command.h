@@ -46,7 +46,9 @@ class Program {
   // --etcd, --certs and --insecure, as given. Valid once an action runs.
   const Settings& given_settings() const { return settings_; }
   Result<Settings> settings() const;
+  // It warns of a certificate that is near its end.
   Result<Client> connect() const;
+  Result<Client> connect(const Settings& settings) const;
   // For a command that prints as it goes.
   bool wants_json() const { return wants_json_; }
 
@@ -84,7 +86,7 @@ class Program {
   CLI::App root_;
   Settings settings_;
   Action chosen_;
-  mutable std::optional<Client> client_;  // The latest that `connect` has given.
+  mutable std::vector<Client> clients_;  // Those that `connect` has given.
   bool wants_json_ = false;
 };
 
@@ -94,9 +96,8 @@ CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       const std::string& examples = "");
 
-// It warns of a certificate that is near its end.
-Result<Client> connect_with(const Settings& settings);
 // For what a command has done straight in etcd. What an agent is asked to do, it records itself.
+// If the members are silent, the program tries again at its end, and does not exit with 0 without.
 void record(const Client& client, const Deed& deed);
 
 // For the signals by which a terminal or a supervisor ends a command, unless they are ignored.

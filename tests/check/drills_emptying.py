@@ -74,8 +74,12 @@ def rounds(stage, one, *keys):
     saw, until = collections.defaultdict(list), now() + SECONDS
     while now() < until:
         one(stage, saw)
+    return summary(saw, *keys)
+
+
+def summary(saw, *keys):
     assert sum(saw["writes"]), "no write was acknowledged"
-    return {key: saw[key] for key in ("lost", "executed", "disorder", "ends", *keys)}
+    return {key: saw[key] for key in ("lost", "executed", "disorder", "writes", "ends", *keys)}
 
 
 def running(stage):

@@ -16,7 +16,7 @@ from time import monotonic as now
 
 import redis
 from cluster import send, wait_for
-from drills_emptying import ledgers_on_a, rounds, running, strike
+from drills_emptying import ledgers_on_a, rounds, running, strike, summary
 from drills_ledger import FAULTS, PAGES, disturb_the_commit, disturb_the_copy
 from drills_service import (
     KEYS,
@@ -216,9 +216,8 @@ def large_ledger(stage):
             stage.heal()
             resume_saved(stage)
             take_stock(stage, vms, saw, drain)
-            saw["stalls"].append((drain["value"] or {}).get("stall_ms"))
-    assert sum(saw["writes"]), "no write was acknowledged"
-    return {key: saw[key] for key in ("lost", "executed", "disorder", "ends", "stalls", *KEYS)}
+            saw["stalls"].append((drain["value"] or {}).get("stall_ms", {}).get("max"))
+    return summary(saw, "stalls", *KEYS)
 
 
 real_moves.needs = real_saves.needs = {"settings": ["bridge"], "cap": 1 << 18}

@@ -8,7 +8,7 @@ import time
 from time import monotonic as now
 
 from cluster import BIN, wait_for
-from drills_emptying import ledgers_on_a
+from drills_emptying import ledgers_on_a, summary
 from drills_service import KEYS, reboot, resume_saved, take_stock, under_faults
 from plan import MODES
 from record import HOSTS, MEMBERS
@@ -98,8 +98,7 @@ def upgrade_ledger(stage):
         stage.look()
         alive = {name for name, vm in stage.vms.items() if vm["state"] in ("running", "paused")}
         saw["missing"] += sorted(names - alive)
-    assert sum(saw["writes"]), "no write was acknowledged"
-    return {key: saw[key] for key in ("lost", "executed", "disorder", "ends", *KEYS)}
+    return summary(saw, *KEYS)
 
 
 upgrade_ledger.needs = {"settings": ["release"], "namesakes": False}

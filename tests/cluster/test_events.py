@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from harness import BAD_INPUT, DONE, FAILED, REFUSED, wait_until
+from harness.gate import Gate
 from harness.intruder import put
 
 
@@ -157,3 +158,24 @@ def test_a_change_of_settings_names_only_what_was_changed(cluster, herd):
         "the migration's longest stall to 2000 ms",
         "the migration's bandwidth to unlimited",
     ]
+
+
+def test_an_event_that_meets_silence_is_recorded_once_the_members_answer(cluster, herd, tmp_path):
+    with Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/events/")
+        words = ("vm", "label", herd[0], "role=db", "--etcd", gate.url)
+        with cluster.cli.daemon(tmp_path / "label", *words) as command:
+            wait_until(lambda: "may not show this" in command.log(), "the first attempt to fail")
+            gate.open()
+            wait_until(lambda: not command.running(), "the command to end")
+            code = command.exit_code()
+    assert code == FAILED or deeds(cluster).count(("operator", "label")) == 1
+
+
+def test_an_order_that_has_left_no_event_does_not_exit_with_0(cluster):
+    cluster.cli("rule", "create", "dongle", "--stay", "licence=usb")
+    with Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/events/")
+        done = cluster.cli.run("rule", "delete", "dongle", "--etcd", gate.url, expect=FAILED)
+    assert "has been carried out all the same" in done.stderr
+    assert cluster.cli("rule", "list") == []

@@ -148,9 +148,14 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   chronicle.trace("etcd gives {} to {}", name, owner);
   const Copy* resident = life.copy_that_is(Standing::kResident);
   if (resident == nullptr) resident = life.copy_that_is(Standing::kSaved);
+  // In an open move the record may only catch up with its source, and never return to it.
+  const auto catches_up = [&] {
+    return life.epoch_may_lead && resident && owner == life.move->source->name() &&
+           !life.move->committed.contains(name) &&
+           life.record->epoch() <= raw(resident->metadata().epoch);
+  };
   if (life.may_be_saved && (resident ? resident : life.copies.back())->machine().name() == owner &&
-      (life.move == nullptr || life.move->ending ||
-       (life.epoch_may_lead && resident && owner == life.move->source->name())))
+      (life.move == nullptr || life.move->ending || catches_up()))
     return chronicle.reach(
         "a save was used up");  // `check_owner` objects to a guest in the old epoch.
   if (life.revived_on == owner)

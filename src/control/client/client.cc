@@ -40,11 +40,29 @@ class Client::Channels {
       GUARDED_BY(mutex_);
 };
 
+class Client::Unrecorded {
+ public:
+  std::vector<api::Event> take() {
+    const MutexLock lock(mutex_);
+    return std::exchange(events_, {});
+  }
+
+  void keep(const std::vector<api::Event>& events) {
+    const MutexLock lock(mutex_);
+    events_.insert(events_.end(), events.begin(), events.end());
+  }
+
+ private:
+  Mutex mutex_;
+  std::vector<api::Event> events_ GUARDED_BY(mutex_);
+};
+
 Client::Client(std::shared_ptr<Store> store, Security security, OrdersSent sent)
     : store_(std::move(store)),
       registry_(std::make_shared<Registry>(store_)),
       security_(std::move(security)),
       channels_(std::make_shared<Channels>()),
+      unrecorded_(std::make_shared<Unrecorded>()),
       sent_(std::move(sent)) {}
 
 Result<Client> Client::connect(const Settings& settings) {
@@ -70,11 +88,13 @@ std::string Client::operator_name() const {
 }
 
 Status Client::record(const std::vector<Deed>& deeds) const {
-  std::vector<api::Event> events(deeds.size());
-  std::ranges::transform(deeds, events.begin(),
-                         [&](const Deed& deed) { return event_of(operator_name(), deed); });
-  for (const auto batch : batches_of<api::Event>(events, kMostEventsAtOnce))
-    RETURN_IF_ERROR(record_events(*store_, batch));
+  std::vector<api::Event> events = unrecorded_->take();
+  for (const Deed& deed : deeds) events.push_back(event_of(operator_name(), deed));
+  for (const auto batch : batches_of<api::Event>(events, kMostEventsAtOnce)) {
+    const Status recorded = record_events(*store_, batch);
+    if (absl::IsUnavailable(recorded)) unrecorded_->keep(events);  // Twice is read as once.
+    RETURN_IF_ERROR(recorded);
+  }
   return ok();
 }
 

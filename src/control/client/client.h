@@ -30,8 +30,9 @@ class Client {
   const Security& security() const { return security_; }
   // As agents would log it.
   std::string operator_name() const;
-  // Adds to the fleet's events, in that name.
-  Status record(const std::vector<Deed>& deeds) const;
+  // Adds to the fleet's events, in that name. What meets silence is kept, and goes with the next
+  // call, so one without deeds says whether all have been recorded.
+  Status record(const std::vector<Deed>& deeds = {}) const;
   // Whether it may have changed the fleet, through the registry or an agent.
   bool has_sent_orders() const { return *sent_; }
 
@@ -53,11 +54,13 @@ class Client {
 
  private:
   class Channels;
+  class Unrecorded;
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<Registry> registry_;
   Security security_;
   std::shared_ptr<Channels> channels_;
+  std::shared_ptr<Unrecorded> unrecorded_;
   OrdersSent sent_;
   std::string direct_address_;
 };

@@ -28,8 +28,21 @@ One conditional write raises the epochs of a save's VMs, so a second copy of the
 costs an operator's `--force` only in the moment before the guests run.
 
 **A wrong guess** was that a stop which lapses would do until the guests are freed. If the agent dies just after the rename, the guests run on and take writes, and after a
-power cut the save would undo those. So they are held under the save's id before the rename, and the next agent goes by whether the file has its name. If an agent
-cannot tell what became of a file, it raises the epochs of the guests that run on.
+power cut the save would undo those. So they are held under the save's id before the rename, and the next agent goes by whether the file has its name.
+
+**A second wrong guess** was that new epochs would do for guests that run on while the disk will not say what became of their file. Those epochs were in memory until the registry
+answered, and a power cut before that resumed the file over acknowledged writes (`FileInDoubt.NoWriteIsTakenThatTheFileWouldUndo`, with and without the agent's death).
+
+| option | verdict |
+| --- | --- |
+| A note in the state folder | It is mostly on the same disk, and an old disk lacks it. |
+| To ask the registry before the rename | A cut-off site could no longer save. |
+| To keep the guests stopped until the disk has dropped or marked the file, or the registry has their new epochs | Chosen (`GuestsInDoubt`). It costs an outage only while both fail, and `vm resume --force` ends that. |
+
+A next agent also synced the folder only if it had files, and so trusted a removal that a power cut could still undo.
+
+**A host that fails as it resumes still needs `--force`.** Some lasting write must come last before the guests run, and after it nothing can tell a host that ran them
+from one that did not. The file's marks cannot, since a disk that was rolled back shows the same. The gap is one sync long, and a power cut just after it would have lost the VMs outright.
 
 A save resumes as a whole. To resume one clone by itself would give it copies of all that it shares with its family.
 

@@ -221,6 +221,78 @@ TEST_F(Saving, AnErrorAtAnyStepOfTheDiskLeavesTheVmsRunningOrSaved) {
   }
 }
 
+// The file gets its name, and from then on the disk answers only with errors. No member answers.
+class FailingDisk : public Saving {
+ protected:
+  void fail_at_the_commit(bool agent_dies) {
+    vms = make_family(/*writes_per_s=*/2);
+    for (const std::string& vm : vms) world.oracle.lives().at(vm).epoch_may_lead = true;
+    ASSERT_EQ(running(vms), 3);
+    cut_etcd(1);
+    source.save_disk.on_step = [this, agent_dies, struck = false]() mutable {
+      if (!source.save_disk.keeps(vms[0])) return ok();
+      if (agent_dies && !std::exchange(struck, true)) {
+        world.scheduler.spawn([this] { source.kill_agent(); });
+        world.scheduler.sleep(1ms);
+      }
+      return error(Code::kInternal, "an I/O error");
+    };
+    ASSERT_NE(save().state(), Migration::COMMITTED);
+    if (agent_dies) source.restart();
+    world.scheduler.sleep(20s);
+  }
+
+  void lose_power_with_a_sound_disk() {
+    source.crash();
+    source.save_disk.on_step = ok;
+    cut_etcd(0);
+    restart();
+  }
+
+  Names vms;
+};
+
+class FileInDoubt : public FailingDisk, public testing::WithParamInterface<bool> {
+  void SetUp() override { fail_at_the_commit(/*agent_dies=*/GetParam()); }
+};
+
+TEST_P(FileInDoubt, NoWriteIsTakenThatTheFileWouldUndo) {
+  for (const std::string& vm : vms) write(vm, 0);
+  lose_power_with_a_sound_disk();
+  EXPECT_EQ(running(vms), 3);
+}
+
+TEST_P(FileInDoubt, TheVmsRunOnceTheRegistryHasOutdatedTheFile) {
+  ASSERT_EQ(running(vms), 0);
+  cut_etcd(0);
+  world.scheduler.sleep(20s);
+  ASSERT_EQ(running(vms), 3);
+  lose_power_with_a_sound_disk();
+  EXPECT_EQ(condition(vms[0]), Condition::kSpent);
+  clear_away(vms);
+}
+
+TEST_P(FileInDoubt, TheVmsRunOnceTheDiskHasDroppedTheFile) {
+  ASSERT_EQ(running(vms), 0);
+  source.save_disk.on_step = ok;
+  world.scheduler.sleep(5s);
+  EXPECT_EQ(running(vms), 3);
+  EXPECT_FALSE(source.save_disk.keeps(vms[0]));
+  cut_etcd(0);
+}
+
+TEST_F(FailingDisk, AnOperatorCanRunVmsThatAreInDoubt) {
+  fail_at_the_commit(/*agent_dies=*/false);
+  ASSERT_EQ(running(vms), 0);
+  EXPECT_THAT(message_of(resume(vms[0])), HasSubstr("--force"));
+  ASSERT_EQ(resume(vms[0], /*force=*/true), ok());
+  EXPECT_TRUE(runs(vms[0]));
+  source.save_disk.on_step = ok;
+  cut_etcd(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Saving, FileInDoubt, testing::Bool());
+
 TEST_F(Saving, AnAgentThatStandsStillAtAnyStepSavesNothingStale) {
   const Names vms = make_family(/*writes_per_s=*/2);
   ASSERT_EQ(running(vms), 3);

@@ -158,8 +158,14 @@ Status SavedGroup::mark(const Places& places, char mark) {
   return written;
 }
 
-bool SavedGroup::tend() {
-  std::erase_if(exiting_, [](const auto& vm) { return !vm->alive(); });
+bool SavedGroup::has_unused(VmId vm) const {
+  for (int place = 0; place < std::ssize(members_); ++place) {
+    if (roster_.guests(place).uid() == raw(vm)) return marks_[place] == SaveFile::kUnused;
+  }
+  return false;
+}
+
+bool SavedGroup::mark_the_gone() {
   Places gone;
   for (int place = 0; place < std::ssize(members_); ++place) {
     if (members_[place].waiting) take_on(place).IgnoreError();
@@ -168,7 +174,12 @@ bool SavedGroup::tend() {
     gone.push_back(place);
   }
   mark(gone, SaveFile::kGone).IgnoreError();  // The next call tries again.
-  if (gone.size() < members_.size()) return true;
+  return gone.size() == members_.size();
+}
+
+bool SavedGroup::tend() {
+  std::erase_if(exiting_, [](const auto& vm) { return !vm->alive(); });
+  if (!mark_the_gone()) return true;
   Status removed;
   host_.lock.unlocked([&] {
     removed = site_.folder.remove(file_of(id_));

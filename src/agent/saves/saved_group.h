@@ -34,12 +34,15 @@ class SavedGroup {
   static Result<std::unique_ptr<SavedGroup>> open(const SaveSite& site, const std::string& id)
       REQUIRES(host_lock);
 
-  // Notes in the file which VMs have gone. Returns false once all have, and so has the file.
+  // Notes in the file which VMs have gone, and returns whether all have.
+  bool mark_the_gone() REQUIRES(host_lock);
+  // Does that, and returns false once the file has gone too.
   bool tend() REQUIRES(host_lock);
 
   // Any thread may use these.
   const std::string& id() const { return id_; }
   std::vector<std::shared_ptr<Vm>> vms() const;  // Those that are still saved.
+  bool has_unused(VmId vm) const;                // By the marks that are on the disk.
   bool all_listed() const { return std::ranges::none_of(members_, &Member::waiting); }
 
  private:

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/batches.h"
-
 namespace caravan {
 namespace {
 
@@ -26,23 +24,6 @@ bool is_sound(const std::shared_ptr<Vm>& vm) {
 
 // It is stopped for a file, or has been loaded from one.
 bool is_halfway(const Vm& vm) { return vm.is<copy_state::Saved>() && !vm.saved; }
-
-// A file that may have the VM must never undo what it does from here on. The registry learns the
-// epoch from the host's next inventory.
-void raise_epoch(Vm& vm) { vm.metadata().epoch = Epoch{raw(vm.metadata().epoch) + 1}; }
-
-// A power cut may come before that inventory, so the registry is told now, if it answers.
-void outdate(Host& host, std::span<const std::shared_ptr<Vm>> guests) REQUIRES(host_lock) {
-  std::vector<records::Vm> records;
-  for (const auto& vm : guests) {
-    records.push_back(host.record_of(*vm));
-    raise_epoch(*vm);
-  }
-  host.lock.unlocked([&] {
-    for (const auto some : batches_of<records::Vm>(records, kMaxGroup))
-      host.registry.spend_saves(some).IgnoreError();
-  });
-}
 
 // If it fails, the file is one of the `troubles`, so that later scans see to it.
 Status remove_file(const SaveSite& site, const std::string& file,
@@ -70,20 +51,24 @@ bool Saves::any_in(SaveFolder& folder) {
 void Saves::open() {
   const Locked locked(host_.lock);
   const bool all_known = scan();
-  for (const auto& vm : host_.hypervisor.select(is_halfway)) {
-    if (!all_known) raise_epoch(*vm);
-    vm->take_residence();
+  const GuestsInDoubt::Guests halfway = host_.hypervisor.select(is_halfway);
+  if (!halfway.empty()) {
+    for (const auto& kept : kept_) kept->group->mark_the_gone();
   }
+  for (const auto& vm : halfway)
+    all_known && !could_resume(*vm) ? vm->take_residence() : in_doubt_.add(vm);
   host_.platform.spawn("saves", [this] { keep(); });
 }
 
 // Returns whether every save in the folder has been taken on in full.
 bool Saves::scan() {
   Result<Names> files;
+  const bool guests_wait = !host_.hypervisor.select(is_halfway).empty();
   host_.lock.unlocked([&] {
     files = site_.folder.list();
-    // The last agent may have died between a file's new name and its sync.
-    const Status synced = files.ok() && !files->empty() ? site_.folder.sync() : ok();
+    // A file may have got its name, or lost it, without a sync.
+    const bool matters = files.ok() && (guests_wait || !files->empty());
+    const Status synced = matters ? site_.folder.sync() : ok();
     if (!synced.ok()) files = synced;
   });
   if (!files.ok()) {
@@ -111,6 +96,11 @@ bool Saves::scan() {
   return all_known;
 }
 
+bool Saves::could_resume(const Vm& vm) const {
+  return std::ranges::any_of(
+      kept_, [&](const auto& kept) { return kept->group->has_unused(vm.metadata().id); });
+}
+
 void Saves::note_trouble(const std::string& file, const std::string& what) {
   if (std::exchange(troubles_[file], what) == what) return;
   spdlog::error("{}", what);
@@ -130,16 +120,23 @@ Status Saves::commit(const std::string& id, std::span<const std::shared_ptr<Vm>>
   for (const auto& vm : guests) vm->become(copy_state::Saved{});
   const std::string file = SavedGroup::file_of(id);
   Status committed;
+  bool named = true;
   host_.lock.unlocked([&] {
     committed = site_.folder.rename(draft_of(id), file);
-    if (committed.ok()) committed = site_.folder.sync();
+    if (committed.ok()) {
+      committed = site_.folder.sync();
+    } else if (const Result<Names> files = site_.folder.list(); files.ok()) {
+      named = std::ranges::count(*files, file) > 0;
+    }
   });
   if (committed.ok()) committed = take_on(id);
   if (committed.ok()) return ok();
-  if (!remove_file(site_, file, troubles_).ok()) outdate(host_, guests);
-  for (const auto& vm : guests) vm->take_residence();
+  const bool gone = !named || remove_file(site_, file, troubles_).ok();
+  for (const auto& vm : guests) gone ? vm->take_residence() : in_doubt_.add(vm);
   known_.erase(id);
-  return committed;
+  if (registered_) in_doubt_.tell_registry();
+  if (!is_halfway(*guests.front())) return committed;
+  return error(committed.code(), "{}; each VM is {}", message_of(committed), GuestsInDoubt::kWhy);
 }
 
 // Keeping them saved.
@@ -167,6 +164,11 @@ void Saves::describe(api::Host& host) const {
   const Locked locked(host_.lock);
   for (const auto& [file, what] : troubles_) host.add_save_warnings(what);
   for (const auto& kept : kept_) host.set_vms_saved(host.vms_saved() + kept->group->vms().size());
+}
+
+void Saves::describe(const api::Names& /*names*/, api::VmList& vms) const {
+  const Locked locked(host_.lock);
+  in_doubt_.describe(vms);
 }
 
 // Resuming.
@@ -199,9 +201,12 @@ bool Saves::is_due(const Kept& kept) const {
 void Saves::keep() {
   for (Instant scanned_at = host_.lock.now();;) {
     Locked locked(host_.lock);
-    if ((host_.vms_lost > 0 || !troubles_.empty()) &&
+    if (registered_) in_doubt_.tell_registry();
+    GuestsInDoubt::Guests accounted_for;  // Every file that may have them has been taken on.
+    if ((host_.vms_lost > 0 || !troubles_.empty() || !in_doubt_.all().empty()) &&
         host_.lock.now() - scanned_at >= kScanInterval) {
-      scan();
+      accounted_for = in_doubt_.all();
+      if (!scan()) accounted_for.clear();
       scanned_at = host_.lock.now();
     }
     for (const std::shared_ptr<Kept>& kept : std::list(kept_)) {
@@ -214,6 +219,9 @@ void Saves::keep() {
       if (wanted) continue;
       known_.erase(kept->group->id());
       kept_.remove(kept);
+    }
+    for (const auto& vm : accounted_for) {
+      if (!could_resume(*vm)) in_doubt_.release(vm);
     }
     const Duration rest = kept_.empty() ? kScanInterval : 500ms;
     locked.unlock();
@@ -239,6 +247,12 @@ Result<Names> Saves::resume(const std::set<std::string>& names, bool force) {
   const Locked locked(host_.lock);
   for (const std::string& name : names) RETURN_IF_ERROR(host_.owned(name).status());
   Names resumed;
+  for (const auto& vm : GuestsInDoubt::Guests(in_doubt_.all())) {
+    if (!names.contains(vm->name())) continue;
+    if (!force) return error(Code::kUnavailable, "VM {} is {}", vm->name(), GuestsInDoubt::kWhy);
+    in_doubt_.release(vm);
+    resumed.push_back(vm->name());
+  }
   for (const std::shared_ptr<Kept>& kept : std::list(kept_)) {
     const std::vector<std::shared_ptr<Vm>> before = kept->group->vms();
     if (std::ranges::none_of(before, [&](auto& vm) { return names.contains(vm->name()); }))

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "agent/host/part.h"
+#include "agent/saves/guests_in_doubt.h"
 #include "agent/saves/resumption.h"
 
 namespace caravan {
@@ -51,12 +52,12 @@ class Saves final : public Part {
   bool is_safe(const Vm& vm) const REQUIRES(host_lock);
 
   // Gives a draft its name, which is the commit, and ends the guests. They must be stopped, and as
-  // the file has them. If it fails, they run on.
+  // the file has them. If it fails, they run on, unless they are in doubt.
   Status commit(const std::string& id, std::span<const std::shared_ptr<Vm>> guests)
       REQUIRES(host_lock);
 
   void describe(api::Host& host) const override;
-  using Part::describe;
+  void describe(const api::Names& names, api::VmList& vms) const override;
 
  private:
   struct Kept {
@@ -71,6 +72,7 @@ class Saves final : public Part {
   };
 
   bool scan() REQUIRES(host_lock);
+  bool could_resume(const Vm& vm) const REQUIRES(host_lock);
   void note_trouble(const std::string& file, const std::string& what) REQUIRES(host_lock);
   Status take_on(const std::string& id) REQUIRES(host_lock);
   [[noreturn]] void keep();
@@ -87,6 +89,7 @@ class Saves final : public Part {
   std::list<std::shared_ptr<Kept>> kept_ GUARDED_BY(host_lock);
   std::set<std::string> known_ GUARDED_BY(host_lock);  // The ids of those, and of commits.
   std::map<std::string, std::string> troubles_ GUARDED_BY(host_lock);  // By file.
+  GuestsInDoubt in_doubt_ GUARDED_BY(host_lock){host_};
   bool registered_ GUARDED_BY(host_lock) = false;
   Instant resume_at_ GUARDED_BY(host_lock) = began_;
   int holds_ GUARDED_BY(host_lock) = 0;

@@ -41,7 +41,9 @@ class Saving {
     if (saved.ok() && !group_.empty()) {
       for (const auto& vm : group_) vm->activity = Activity::kSaving;
       saved = write_and_commit(progress);
-      for (const auto& vm : group_) vm->activity = Activity::kNone;
+      for (const auto& vm : group_) {
+        if (vm->activity == Activity::kSaving) vm->activity = Activity::kNone;
+      }
     }
     if (saved.ok() && !order_.dry_run) saves_.keep_saved(order_.resume_after);
     conclude(saved);

@@ -19,7 +19,8 @@ struct SaveOrder {
 };
 
 // Returns when the save has ended: COMMITTED if all the VMs are saved and would outlive a power
-// cut, FITS after a dry run, or else REFUSED or ABORTED, and they all run on. `progress` is called
+// cut, FITS after a dry run, or else REFUSED or ABORTED, and they all run on, unless they are
+// GuestsInDoubt. `progress` is called
 // ten times a second, without the lock, and its failure ends the save.
 using SaveProgress = std::function<Status(const api::Migration&)>;
 api::Migration save_vms(Saves& saves, const SaveOrder& order, const SaveProgress& progress);

@@ -17,11 +17,11 @@ namespace {
 // back. No rule can have its name.
 constexpr const char* kDeletions = "/caravan/rules/~deletions";
 // A proviso that has a new value after each new rule or change of labels.
-constexpr const char* kEdition = "edition";
 
 Result<std::string> read_edition(Store& store) {
-  ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(keys::proviso(kEdition))}));
-  return found.value_of(keys::proviso(kEdition));
+  ASSIGN_OR_RETURN(const Snapshot found,
+                   store.read({KeyRange::only(keys::proviso(kEditionProviso))}));
+  return found.value_of(keys::proviso(kEditionProviso));
 }
 
 Status validate_rule(const api::Rule& rule, const std::string& key) {
@@ -173,7 +173,7 @@ Status put_in_force(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot rules, store.read({KeyRange::under(keys::rule())}));
   if (names_under(rules, keys::rule()).empty()) return ok();
   // An edition that another command has made since serves as well.
-  const KeyRange edition = KeyRange::only(keys::proviso(kEdition));
+  const KeyRange edition = KeyRange::only(keys::proviso(kEditionProviso));
   RETURN_IF_ERROR(try_write(store, {{Condition::not_written_since(edition, rules.revision)},
                                     {{edition.begin, std::to_string(fresh_seed())}}})
                       .status());
@@ -243,7 +243,7 @@ Result<bool> Clearance::stands() const {
 Result<bool> Clearance::is_current(Store& store) const {
   if (!source_turn) return true;
   ASSIGN_OR_RETURN(const std::string now, read_edition(store));
-  return now == provisos.at(kEdition);
+  return now == provisos.at(kEditionProviso);
 }
 
 Status check_not_given_up(const GivenUp& given_up) {
@@ -257,11 +257,11 @@ Result<Clearance> ask_clearance(const Client& client, const std::string& source,
                                 const std::vector<std::string>& destinations,
                                 const GivenUp& given_up) {
   Store& store = client.store();
-  const std::string edition = keys::proviso(kEdition);
+  const std::string edition = keys::proviso(kEditionProviso);
   ASSIGN_OR_RETURN(const Snapshot first,
                    store.read({KeyRange::only(edition), KeyRange::under(keys::rule())}));
   if (names_under(first, keys::rule()).empty())
-    return Clearance{.provisos = {{kEdition, first.value_of(edition)}}};
+    return Clearance{.provisos = {{kEditionProviso, first.value_of(edition)}}};
   for (std::set<std::string> hosts = {source};;
        hosts.insert(destinations.begin(), destinations.end())) {
     Clearance clearance;
@@ -271,7 +271,7 @@ Result<Clearance> ask_clearance(const Client& client, const std::string& source,
       ASSIGN_OR_RETURN(turn, await_turn(store, host, given_up));
       clearance.provisos[turn_proviso(host)] = turn->proof();
     }
-    ASSIGN_OR_RETURN(clearance.provisos[kEdition], read_edition(store));
+    ASSIGN_OR_RETURN(clearance.provisos[kEditionProviso], read_edition(store));
     const auto find = [&](bool without_lost) -> Result<std::string> {
       ASSIGN_OR_RETURN(const RuleMap here, map_host(client, source, without_lost));
       clearance.movers = movers(here.on(source));

@@ -1,13 +1,21 @@
 #include "migration/transfer/message.h"
 
 #include <algorithm>
+#include <cstdlib>
+
+#include "base/check.h"
 
 namespace caravan {
+
+void Payload::Free::operator()(std::byte* data) const { std::free(data); }
 
 void Payload::resize(size_t bytes) {
   if (bytes > capacity_) {
     capacity_ = std::max(bytes, 2 * capacity_);
-    auto larger = std::make_unique_for_overwrite<std::byte[]>(capacity_);
+    const size_t alignment = capacity_ < kPageBytes ? alignof(std::max_align_t) : kPageBytes;
+    capacity_ = (capacity_ + alignment - 1) / alignment * alignment;
+    decltype(data_) larger(static_cast<std::byte*>(std::aligned_alloc(alignment, capacity_)));
+    CHECK(larger != nullptr);
     std::copy_n(data_.get(), size_, larger.get());
     data_ = std::move(larger);
   }

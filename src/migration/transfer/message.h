@@ -20,7 +20,8 @@ enum class ShareId : uint32_t {};
 
 enum class Lane { kControl, kBulk };
 
-// Bytes that travel behind a header, outside of protobuf. It keeps its memory from use to use.
+// Bytes that travel behind a header, outside of protobuf. It keeps its memory from use to use. That
+// begins at a page if it has room for one, as direct I/O needs.
 class Payload {
  public:
   // Old bytes are kept, and new ones are not cleared.
@@ -32,7 +33,11 @@ class Payload {
   }
 
  private:
-  std::unique_ptr<std::byte[]> data_;
+  struct Free {
+    void operator()(std::byte* data) const;
+  };
+
+  std::unique_ptr<std::byte, Free> data_;
   size_t size_ = 0;
   size_t capacity_ = 0;
 };

@@ -343,6 +343,7 @@ def kept_all(promise):
 KEEP_ALL = {
     "to_disk_ledger": 92,
     "shutdown_ledger": 92,
+    "busy_saves": 92,
     "roll_ledger": 93,
     "rebalance_ledger": 94,
     "upgrade_ledger": 95,

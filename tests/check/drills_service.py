@@ -3,13 +3,18 @@
 No fault destroys a copy. A host loses its power only once Caravan has said that it may.
 """
 
+import collections
 import concurrent.futures
+import random
 import signal
+import time
+import types
+from time import monotonic as now
 
 from cluster import CAP_FRAMES, wait_for
 from drills_emptying import ORDER_FAULTS, leave_room, ledgers_on_a, rounds, running, strike
 from plan import DESTINATION_POINTS, MODES, SOURCE_POINTS
-from record import HOSTS
+from record import HOSTS, Record
 
 KEYS = ("missing", "untrue", "hung")
 
@@ -203,4 +208,75 @@ def rebalance_ledger(stage):
     return rounds(stage, one_rebalance, *KEYS)
 
 
-DRILLS = (to_disk_ledger, shutdown_ledger, roll_ledger, rebalance_ledger)
+def power_cycle(stage, rng, host, saw):
+    """Saves a host by an order or a shutdown, and cuts its power if that has gone well."""
+    agent = stage.cluster.processes[host]
+    if rng.random() < 0.5:
+        flags = rng.choice(([], ["--split"], ["--deadline", "1s"]))
+        done = stage.cluster.command("drain", host, "--to-disk", *flags, timeout=150)
+        saw["ends"].append(done["code"])
+        if done["code"]:
+            return
+    else:
+        stage.cluster.ended_by_us.add(agent)
+        agent.send_signal(signal.SIGPWR)
+        saw["hung"] += [f"the shutdown of {host}"] * (
+            not wait_for(lambda: agent.poll() is not None, 90, 0.005)
+        )
+    stage.strike(rng, "power_off", host, lasts=rng.choice((0.1, 2, 7)), switch_off=True)
+
+
+def busy_saves(stage):
+    """Hosts are saved and rebooted while operators give orders, links fail and etcd is restored."""
+    rng, until, saw = stage.rng, now() + 90, collections.defaultdict(list)
+    start, restores = now(), rng.random() < 0.4
+    for _ in range(5):
+        stage.vm(rng.choice(HOSTS), "web")
+
+    def save(rng, until):
+        while now() < until:
+            time.sleep(rng.uniform(0, 3))
+            host = rng.choice(HOSTS)
+            with stage.in_hand[host]:
+                power_cycle(stage, rng, host, saw)
+                wait_for(lambda: stage.command("host", "uncordon", host)["code"] == 0, 30, 1)
+                time.sleep(3)  # A failure just as a save resumes would need `--force`.
+
+    def harm(rng, until):
+        kinds = "cut reset no_etcd no_etcd_replies isolate member_kill etcd_freeze".split()
+        while now() < until:
+            time.sleep(rng.uniform(1, 6))
+            if restores and rng.random() < 0.3 and stage.cluster.take_snapshot():
+                time.sleep(rng.uniform(0, 10))
+                stage.note("disturbance", kind="restore")
+                stage.cluster.restore(lambda: None)
+            else:
+                stage.strike(rng, rng.choice(kinds), rng.choice(HOSTS))
+
+    orders = stage.plan["orders"]
+    # To resume a saved VM would take the host's word back. A restore brings deleted names back.
+    stage.plan["orders"] = orders | dict(pause=0, delete=orders["delete"] * (not restores))
+    stage.healing.callback(stage.plan.update, orders=orders)
+    work = [save, save, harm, stage.watch] + [stage.operate] * 3
+    with concurrent.futures.ThreadPoolExecutor(len(work)) as pool:
+        for each in [pool.submit(each, random.Random(rng.random()), until) for each in work]:
+            each.result()
+    commands = Record.load(stage.cluster.folder).between("command", start, now())
+    made = {each["makes"] for each in commands if each.get("makes") and each["code"] == 0}
+    deletions = [each for each in commands if each["words"][:2] == ["vm", "delete"]]
+    named = {life for each in deletions for life in each["lives"].values()}
+    gone = {life for each in deletions if each["code"] == 0 for life in each["lives"].values()}
+    vms = [
+        types.SimpleNamespace(name=name)
+        for name, life in stage.life.items()
+        if life in made - named
+    ]
+    stage.heal()
+    wait_for(stage.is_settled, 60, 0.3)
+    resume_saved(stage)
+    hosts = take_stock(stage, vms, saw)
+    saw["untrue"] += [f"{name} was deleted" for name in hosts if stage.life[name] in gone]
+    return {key: saw[key] for key in ("lost", "executed", "disorder", "ends", *KEYS)}
+
+
+DRILLS = (busy_saves, to_disk_ledger, shutdown_ledger, roll_ledger, rebalance_ledger)

@@ -37,7 +37,8 @@ def ordinary():
         cli("down")
 
 
-def assert_as_expected(result, scenario):
+def assert_as_expected(result, scenario, sent_whole=True):
+    """A page that is sent as its difference from its template's takes less than its size."""
     assert result["verified"] and result["problems"] == []
     assert result["state"] in ENDINGS[tomllib.loads(scenario.read_text()).get("expect", "commit")]
     assert result["migration"]["shared_frames_resent"] == 0
@@ -45,7 +46,8 @@ def assert_as_expected(result, scenario):
         assert result[host]["peak_store_bytes"] <= result[host]["memory_cap_bytes"]
     if result["state"] == "committed":
         assert result["pages_checked"] >= result["migration"]["pages_verified"] > 0
-        assert result["wire_bytes"] >= result["footprint_bytes"] and result["over_floor"] > 0.95
+        if sent_whole:
+            assert result["wire_bytes"] >= result["footprint_bytes"] and result["over_floor"] > 0.95
         assert result["stall_ms"]["max"] > 0 and result["work_kept"]["min"] > 0
 
 
@@ -67,12 +69,13 @@ USUAL = [path for path in sorted(SCENARIOS.glob("*.toml")) if path.stem not in L
 
 
 @pytest.mark.parametrize("name", ["counters", "dense", "touching"])
-def test_a_large_scenario_commits_at_a_small_scale(name, tmp_path):
+@pytest.mark.parametrize("compress", ["off", "auto"])
+def test_a_large_scenario_commits_at_a_small_scale(name, compress, tmp_path):
     (path := tmp_path / f"{name}.toml").write_text(
         with_room_to_grow((SCENARIOS / f"{name}.toml").read_text()).replace("512GiB", "1024GiB")
     )
-    # Differences would send less than the footprint.
-    assert_as_expected(Cli()("bench", path, "--scale", "1/1024", "--compress", "off"), path)
+    result = Cli()("bench", path, "--scale", "1/1024", "--compress", compress)
+    assert_as_expected(result, path, sent_whole=compress == "off")
 
 
 def test_guests_that_differ_little_from_their_template_move_in_a_part_of_their_bytes():

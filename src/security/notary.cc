@@ -2,8 +2,6 @@
 
 #include <openssl/err.h>
 
-#include "base/check.h"
-
 namespace caravan {
 namespace {
 
@@ -20,25 +18,7 @@ const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-std::string to_der(const X509& certificate) {
-  std::string der(static_cast<size_t>(i2d_X509(&certificate, nullptr)), '\0');
-  auto* end = reinterpret_cast<unsigned char*>(der.data());
-  CHECK(i2d_X509(&certificate, &end) > 0);
-  return der;
-}
-
 Status forged() { return error(Code::kPermissionDenied, "it bears no signature of the fleet's"); }
-
-std::string signature_of(std::string_view message, EVP_PKEY& key) {
-  auto size = static_cast<size_t>(EVP_PKEY_get_size(&key));
-  std::string bytes(size, '\0');
-  const Context context = new_context();
-  CHECK(EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, &key) == 1);
-  CHECK(EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(bytes.data()), &size,
-                       bytes_of(message), message.size()) == 1);
-  bytes.resize(size);
-  return bytes;
-}
 
 bool is_signature_of(std::string_view message, std::string_view signature,
                      const X509& certificate) {
@@ -52,18 +32,6 @@ bool is_signature_of(std::string_view message, std::string_view signature,
 }
 
 }  // namespace
-
-std::string Notary::sign(std::string_view text) {
-  if (!key_) {
-    const std::shared_ptr<const Credentials> own = keyring_.credentials();
-    key_ = parse_key(own->key);
-    certificate_der_ = to_der(*parse_certificate(own->certificate));
-  }
-  const std::string bytes = signature_of(std::string(kPreamble).append(text), *key_);
-  const size_t size = bytes.size();
-  return std::string{static_cast<char>(size >> 8), static_cast<char>(size)} + bytes +
-         certificate_der_;
-}
 
 Result<Principal> Notary::signer_of(std::string_view text, std::string_view signature) {
   ASSIGN_OR_RETURN(const Certificate signer, past_signer_of(text, signature));

@@ -11,14 +11,12 @@
 
 namespace caravan {
 
-// Makes and checks signatures with a keyring as it stands. It keeps the keys that it has parsed, so
+// Checks signatures with a keyring as it stands. It keeps the certificates that it has parsed, so
 // make one for each batch of work. Not thread-safe.
 class Notary {
  public:
   explicit Notary(const Keyring& keyring) : keyring_(keyring) {}
 
-  // The holder's signature of `text`, with the certificate that it takes to check it.
-  std::string sign(std::string_view text);
   // Fails unless `signature` is one of `text`, under a certificate of the fleet's that has neither
   // been revoked nor expired.
   Result<Principal> signer_of(std::string_view text, std::string_view signature);
@@ -36,8 +34,6 @@ class Notary {
   Result<Signer> examine(std::string_view certificate_der) const;
 
   const Keyring& keyring_;
-  OpenSsl<EVP_PKEY> key_;
-  std::string certificate_der_;
   std::map<std::string, Result<Signer>, std::less<>> signers_;  // By their certificates.
 };
 

@@ -67,10 +67,8 @@ api::VmOrder to_order(const AgentClient::Uids& vms) {
 
 Result<AgentClient::Made> to_made(const Result<api::VmList>& list) {
   if (!list.ok()) return list.status();
-  AgentClient::Made made{{list->vms().begin(), list->vms().end()},
-                         {list->uids().begin(), list->uids().end()}};
-  for (const api::Vm& vm : made.vms) made.uids.emplace(vm.name(), 0);
-  return made;
+  return AgentClient::Made{{list->vms().begin(), list->vms().end()},
+                           {list->uids().begin(), list->uids().end()}};
 }
 
 Result<AgentClient::Vms> to_vms(const Result<api::VmList>& list) {

@@ -148,6 +148,15 @@ uint64_t Hypervisor::table_entries() const {
   return entries;
 }
 
+std::vector<Delivery> Hypervisor::deliveries_of(const TemplateIdentity& identity) const {
+  std::vector<Delivery> deliveries;
+  for (const Reclaimable* const migration : reclaimables_) {
+    if (const std::optional<Delivery> delivery = migration->delivery_of(identity))
+      deliveries.push_back(*delivery);
+  }
+  return deliveries;
+}
+
 uint64_t Hypervisor::idle_frames() const {
   uint64_t frames = 0;
   for (const Reclaimable* migration : reclaimables_) frames += migration->idle_frames();

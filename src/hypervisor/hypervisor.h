@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,15 @@ namespace caravan {
 // How long a VM's old address answers after it has gone. Clients are promised a minute.
 constexpr Duration kRedirectFor = 75s;
 
+// How an inbound migration that brings a template is getting on. Others can link to those frames
+// only once it has ended.
+struct Delivery {
+  uint64_t frames = 0;  // The template's pages that its guests map.
+  Duration time_left{};
+  Duration stuck_for{};
+  uint64_t frames_to_reserve = 0;  // In all, until it is admitted.
+};
+
 // An inbound migration, as seen by the residents whose memory it competes for.
 class Reclaimable {
  public:
@@ -31,6 +41,7 @@ class Reclaimable {
   virtual uint64_t idle_frames() const = 0;
   // How many entries its tables have, with those of the guests that it brings.
   virtual uint64_t table_entries() const { return 0; }
+  virtual std::optional<Delivery> delivery_of(const TemplateIdentity&) const { return {}; }
 };
 
 // The VMs of one host and the frames under them. It does no I/O of its own.
@@ -93,6 +104,7 @@ class Hypervisor {
   uint64_t idle_frames() const;
   // Those of all inbound migrations, and of the page tables of all other VMs.
   uint64_t table_entries() const;
+  std::vector<Delivery> deliveries_of(const TemplateIdentity& identity) const;
   // Has one migration give up its idle frames, which are then freed by and by. False if none has
   // any.
   bool reclaim_idle_frames();

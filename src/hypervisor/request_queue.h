@@ -43,6 +43,9 @@ class RequestQueue {
   virtual Duration wait_in_pipeline() const { return {}; }
   // What those that are unanswered, and their replies, may come to.
   virtual size_t waiting_bytes() const = 0;
+  // A reply that has begun cannot become a redirect. This has the guest begin none for a while, and
+  // says whether those that it has begun are over, or have had their time. Ask until they are.
+  virtual bool is_ready_to_move(Instant now) = 0;
   // The guest stays on the destination, and no other request has been executed or ever will be. So
   // those can be redirected. Without this call, their connections are closed.
   virtual Status take_last_replies(const Excerpt& replies) = 0;

@@ -43,6 +43,7 @@ Status Destination::handle(Lane, const Message& message) {
   if (header.has_heartbeat() && pulses_) RETURN_IF_ERROR(pulses_->hear(header.heartbeat()));
   if (is<Building, Receiving>(copy) && header.has_heartbeat()) {
     importer_->hear(header.heartbeat());
+    deliveries_->hear(header.heartbeat(), now());
     borrower_->hear(header.heartbeat());
   }
   if (is<Building>(copy) && header.has_map()) return importer_->install(header.map());
@@ -80,6 +81,7 @@ Status Destination::on_offer(const wire::Offer& offer) {
   }
   table_entries_ = Receiver::table_entries(offer);
   importer_.emplace(*this, protocol_, offer);
+  deliveries_.emplace(host(), offer);
   lander_ = &importer_->lander();
   offered_at_ = now();
   wake(Duty::kWork);
@@ -93,6 +95,12 @@ bool Destination::work() {
   constexpr Duration kDismantlingWait = 2s;
   if (is<Waiting>(protocol_.state().copy)) {
     if (host().dismantling() && now() - offered_at_ <= kDismantlingWait) return false;
+    awaited_template_ = ticket_.refusal.empty() ? deliveries_->awaited() : "";
+    if (!awaited_template_.empty()) {
+      offered_at_ = now();
+      return false;
+    }
+    deliveries_->begin(now());
     tell(Offered{});
     pending_ = importer_->link();
   }
@@ -156,7 +164,9 @@ Status Destination::on_handover(const wire::Handover& handover) {
   for (const wire::Handover::Guest& handed : handover.guests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(handed.guest()));
     if (is<destination_loan::Arriving>(protocol_.loan(guest))) {
-      const Status loaded = group()[guest]->execution().load_state(handed.state());
+      ASSIGN_OR_RETURN(const std::string state,
+                       handed.state_packed() ? unpack_state(handed.state()) : handed.state());
+      const Status loaded = group()[guest]->execution().load_state(state);
       if (!loaded.ok()) return protocol_error("{}", message_of(loaded));
       borrower_->expect(guest, from_wire(handed.replies()));
     }
@@ -182,6 +192,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   heartbeat.set_registry_away(registry_away_);
+  if (!awaited_template_.empty()) heartbeat.set_awaited_template(awaited_template_);
   for (const GuestIndex guest : mortals()) {
     if (!at_end(protocol_.loan(guest)) && !group()[guest]->execution().ready())
       heartbeat.add_guests_unready(raw(guest));
@@ -287,6 +298,11 @@ uint64_t Destination::idle_frames() const {
   const bool idle = suspended() && is<Building, Receiving>(protocol_.state().copy) &&
                     is<destination_commit::Open>(protocol_.state().commit);
   return idle ? importer_->frames_held() : 0;
+}
+
+std::optional<Delivery> Destination::delivery_of(const TemplateIdentity& identity) const {
+  if (!deliveries_ || importer_->tidy()) return std::nullopt;
+  return deliveries_->of(identity, /*admitted=*/borrower_.has_value(), now());
 }
 
 // What the protocol orders.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "migration/delivery.h"
 #include "migration/importer.h"
 #include "migration/loan/borrower.h"
 #include "migration/loan/pulses.h"
@@ -82,6 +83,7 @@ class Destination final : public Participant, public Reclaimable {
   bool give_way() override;
   uint64_t idle_frames() const override;
   uint64_t table_entries() const override { return table_entries_; }
+  std::optional<Delivery> delivery_of(const TemplateIdentity& identity) const override;
 
   Status on_offer(const wire::Offer& offer);
   bool consider_offer();
@@ -116,7 +118,9 @@ class Destination final : public Participant, public Reclaimable {
 
   const Ticket ticket_;
   protocol::DestinationProtocol protocol_;
-  std::optional<Importer> importer_;       // From the offer on.
+  std::optional<Importer> importer_;      // From the offer on.
+  std::optional<Deliveries> deliveries_;  // Likewise.
+  std::string awaited_template_;
   std::atomic<Lander*> lander_ = nullptr;  // The importer's.
   // These two are there from the admission on, and so for every order about a guest.
   std::optional<Borrower> borrower_;

@@ -97,6 +97,7 @@ Status Exporter::accept(const wire::Accept& accept) {
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
   const Instant now = source_.now();
   sender_.settle_up_to(heartbeat.stamps_settled());
+  sent_pages().settle_up_to(sender_.stamps_settled());
   if (in<SendingMaps>()) source_.wake(Duty::kSendBulk);  // More guests may have their tables.
   if (heartbeat.link_proven()) source_.prove_link();
   guests_slowed_ = heartbeat.tally().guests_slowed();
@@ -123,6 +124,10 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
 void Exporter::fill(wire::Heartbeat& heartbeat) {
   heartbeat.set_stamps_settled(sender_.stamps_settled());
   heartbeat.set_max_stall_us(max_stall() / 1us);
+  if (in<SendingMaps, Copying>()) {
+    heartbeat.set_frames_left(sender_.frames_left());
+    heartbeat.set_pages_per_s(static_cast<uint32_t>(gauge_.pages_per_s()));
+  }
   heartbeat.set_return_pages_per_s(static_cast<uint32_t>(situation_.back.pages_per_s));
   const bool more_to_lend = in<Copying>() && linked() &&
                             policy::loans(situation_) != policy::Loans::kNone &&
@@ -135,6 +140,7 @@ void Exporter::fill(wire::Heartbeat& heartbeat) {
 void Exporter::resume(const wire::Resumed& resumed) {
   if (in<Offering>() && !resumed.offered()) *source_.send().mutable_offer() = offer_;
   sender_.resume(resumed);
+  sent_pages().distrust_up_to(sender_.stamps_settled());
   situation_.shares_left = sender_.shares_left();
   fetched_.clear();
   gauge_.start_again();
@@ -199,6 +205,7 @@ void Exporter::measure(policy::Staging staging) {
     policy::GuestFigures& figures = situation_.guests[guest];
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
+    if (figures.backlog == 0 && figures.place != policy::Place::kHome) sent_pages().forget(guest);
     if (lent(guest)) continue;
     meters.writes.sample(vm.memory().pages_dirtied(), now - meters.time_away);
     meters.resends.sample(sender_.backlog(guest).rejoined(), now - meters.time_away);
@@ -313,6 +320,7 @@ bool Exporter::pack_queued(Message& message) {
 void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
   for (const policy::PageSource& source : sources) {
     if (const auto* pages = std::get_if<policy::PrivatePages>(&source)) {
+      if (pages->heat > 0) expect_resends(pages->guest);
       batch.add_pages(pages->guest, pages->heat);
       note_backlog(pages->guest);
     } else if (const auto* fault = std::get_if<policy::Fault>(&source)) {
@@ -325,6 +333,12 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
       batch.add_shares();
     }
   }
+}
+
+void Exporter::expect_resends(GuestIndex guest) {
+  constexpr double kMostPagesPerS = 250'000;  // On a faster link, copies cost more than bytes.
+  if (compresses_ && !lent(guest) && situation_.link.pages_per_s < kMostPagesPerS)
+    sent_pages().watch(guest);
 }
 
 bool Exporter::may_send_noise(const Message& message) {

@@ -63,6 +63,8 @@ class Exporter {
            2 * 8 * link_bytes_per_s() > static_cast<double>(bandwidth_bits_per_s());
   }
   void note_clients_outrun_link() { situation_.clients_outrun_link = true; }
+  void note_audit_rate(double pages_per_s) { situation_.audit_pages_per_s = pages_per_s; }
+  bool compresses() const { return compresses_; }
   bool lends() const { return planner_->lends(situation_); }
   // Call it whenever the guest's loan has come to a new state.
   void follow(GuestIndex guest);
@@ -116,6 +118,8 @@ class Exporter {
 
   size_t bulk_pages() const { return policy::bulk_pages(gauge_.proven_pages_per_s()); }
   void fill(Sender::Batch& batch, const policy::PageSources& sources);
+  SentPages& sent_pages() { return sender_.packer().differ().sent_pages(); }
+  void expect_resends(GuestIndex guest);
   bool may_send_noise(const Message& message);
   bool pack_fetched(Message& message);
   // Tops the queue up from what `choose` gives for so many pages.

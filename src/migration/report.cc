@@ -84,6 +84,7 @@ void Report::hear(const wire::Header& header) {
   if (header.has_refuse()) note(header.refuse().capacity());
   if (header.has_word()) note(header.word().tally());
   if (header.has_heartbeat()) note(header.heartbeat().tally());
+  if (header.has_heartbeat()) awaited_template_ = tidy_text(header.heartbeat().awaited_template());
   if (!header.has_running() || header.running().guest() >= state_.loans.size()) return;
   const GuestIndex guest{header.running().guest()};
   const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
@@ -146,8 +147,13 @@ uint32_t Report::count_on_loan() const {
 }
 
 bool Report::excused() const {
-  return paused_by_ || obstacle() == Migration::ETCD ||
+  return paused_by_ || obstacle() == Migration::ETCD || awaits_template() ||
          !is<Open, Recording, Abandoning, InDoubt, Deciding>(state_.commit);
+}
+
+bool Report::awaits_template() const {
+  return !awaited_template_.empty() && is<source_copy::Offering>(state_.copy) &&
+         !protocol_.suspended();
 }
 
 void Report::note(const wire::Capacity& capacity) {
@@ -261,6 +267,10 @@ std::string Report::reason_for_waiting() const {
   }
   if (obstacle() == Migration::ETCD)
     reasons.emplace_back("waiting for etcd, without which no leave to commit is given");
+  if (awaits_template()) {
+    reasons.push_back(fmt::format("waiting for template '{}', which another host is bringing to {}",
+                                  awaited_template_, source_.terms().destination));
+  }
   if (std::string delay = delay_of_destination(); !delay.empty())
     reasons.push_back(std::move(delay));
   return absl::StrJoin(reasons, "; ");

@@ -41,7 +41,7 @@ class Report {
 
   api::Migration::State phase() const;
   api::Migration status() const;
-  // Whether it is up to an operator or to etcd that the migration gets on.
+  // Whether it is up to an operator, to etcd or to another migration that this one gets on.
   bool excused() const;
   bool waits_for_etcd() const { return obstacle() == api::Migration::ETCD; }
   // Empty, unless a destination that is in touch has been sitting on its leave.
@@ -62,6 +62,7 @@ class Report {
   void note(const wire::Tally& tally);
   uint32_t count_on_loan() const;
   bool leave_stands_there() const;
+  bool awaits_template() const;
 
   const Participant& source_;
   const protocol::SourceProtocol& protocol_;
@@ -72,6 +73,7 @@ class Report {
   Stalls stalls_;
   RateMeter reverse_rate_{1s};
   std::optional<std::string> paused_by_;
+  std::string awaited_template_;
   std::optional<Instant> asking_etcd_since_;
   std::set<GuestIndex> away_;
   std::optional<Instant> leave_stands_since_;  // With a link.

@@ -192,6 +192,8 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   if (sounding_ == Sounding::kDue && admitted() && beats()) sounding_ = Sounding::kQueued;
   const bool waiting = report_.waits_for_etcd() || !report_.delay_of_destination().empty();
   exporter_.set_waiting(waiting);
+  lender_.tick();
+  exporter_.note_audit_rate(lender_.audit_pages_per_s());
   exporter_.harvest(lender_.staging());
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
@@ -302,6 +304,12 @@ bool Source::takes_turn(GuestIndex guest) {
   });
 }
 
+// A guest without a loan can finish no reply.
+bool Source::is_ready_to_stand(GuestIndex guest) {
+  Lending* const lending = group()[guest]->lending();
+  return lending == nullptr || lending->queue().is_ready_to_move(now());
+}
+
 void Source::hand_over_due() {
   const bool on_loan = exporter_.lends();
   const Readiness ready = readiness_for_handover(protocol_, now());
@@ -315,7 +323,7 @@ void Source::hand_over_due() {
          exporter_.due(ready >= needed && (in_turns || may_stand_together()))) {
       if (!on_loan && ready != Readiness::kForAny) {
         tell(ProbeWanted{});
-      } else if (!in_turns || takes_turn(guest)) {
+      } else if ((on_loan || is_ready_to_stand(guest)) && (!in_turns || takes_turn(guest))) {
         tell(Due{guest, on_loan});
       }
     }
@@ -395,6 +403,10 @@ void Source::carry_out(HandOver handover) {
   wire::Handover::Guest& handed = *handover_.add_guests();
   handed.set_guest(raw(handover.guest));
   handed.set_state(vm.execution().save_state());
+  if (auto packed = exporter_.compresses() ? pack_state(handed.state()) : std::nullopt) {
+    handed.set_state(*std::move(packed));
+    handed.set_state_packed(true);
+  }
   handed.set_loan(handover.loan);
   handed.set_on_loan(handover.on_loan);
   forwarder_.lend(handover.guest, handed);

@@ -95,6 +95,7 @@ class Source final : public Participant {
   void mourn_those_at_home();
   bool may_stand_together() const;
   bool takes_turn(GuestIndex guest);
+  bool is_ready_to_stand(GuestIndex guest);
   void keep_clients_for_last_replies();
   void hand_over_due();
   void send_handover();

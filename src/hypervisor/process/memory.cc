@@ -128,9 +128,14 @@ bool ArenaMemory::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resol
   for (FaultLine* line : {&control_.client_faults, &control_.workload_faults}) {
     const uint32_t count = std::min(line->count.load(), FaultLine::kMaxPages);
     if (count == 0) continue;
-    const bool served = std::all_of(
-        line->pages.begin(), line->pages.begin() + count,
-        [&](PageNumber page) { return raw(page) >= pages() || resolve(page, line->access); });
+    const bool ahead = line->access == Access::kWriteAhead;
+    const std::span wanted =
+        std::span(line->pages).first(ahead && control_.gate.closing() ? 1 : count);
+    const auto end = std::ranges::find_if_not(wanted, [&](PageNumber page) {
+      return raw(page) >= pages() || resolve(page, ahead ? Access::kWrite : line->access);
+    });
+    const bool served = ahead ? end != wanted.begin() : end == wanted.end();
+    if (ahead && end - wanted.begin() > 1) control_.gate.expect_writes();
     if (served) line->count = 0;
     all_served &= served;
     any_served |= served;

@@ -31,6 +31,7 @@ uint64_t write_news(const Excerpt& excerpt, Ring& ring) {
 }  // namespace
 
 void ProcessQueue::end() {
+  if (control_.begins_no_reply_until.exchange(Instant{}) != Instant{}) execution_.ring();
   if (queue_->mode == Mode::kLent) queue_->mode = Mode::kHome;
   if (queue_->mode == Mode::kBorrowed) queue_->mode = Mode::kClosed;
 }
@@ -54,6 +55,13 @@ std::optional<Instant> ProcessQueue::waiting_since() const {
   if (queue_->requests.consumed == queue_->requests.written) return std::nullopt;
   const Instant since = queue_->waiting_since;
   return since == kNever ? std::nullopt : std::optional(since);
+}
+
+bool ProcessQueue::is_ready_to_move(Instant now) {
+  constexpr Duration kTimeToMove = 3s;       // The leave may wait for etcd.
+  constexpr Duration kTimeToFinish = 500ms;  // The guest has no more patience with such a client.
+  if (control_.begins_no_reply_until.exchange(now + kTimeToMove) <= now) asked_to_move_at_ = now;
+  return control_.has_begun_replies == 0 || now >= asked_to_move_at_ + kTimeToFinish;
 }
 
 Status ProcessQueue::check_replies(const Excerpt& replies) const {

@@ -24,6 +24,7 @@ class ProcessQueue final : public RequestQueue {
   std::optional<Instant> waiting_since() const override;
   Duration wait_in_pipeline() const override { return queue_->sent_earlier_ms.load() * 1ms; }
   size_t waiting_bytes() const override { return queue_->waiting_bytes; }
+  bool is_ready_to_move(Instant now) override;
   Status take_last_replies(const Excerpt& last) override;
 
   void borrow(const Excerpt& replies) override;
@@ -37,6 +38,7 @@ class ProcessQueue final : public RequestQueue {
   ControlBlock& control_;
   ClientQueue* const queue_;
   const ProcessExecution& execution_;
+  Instant asked_to_move_at_{};
 };
 
 }  // namespace caravan

@@ -257,5 +257,26 @@ TEST_F(LentRequests, WhatDoesNotFitTheQueueIsRefused) {
   }
 }
 
+TEST_F(LentRequests, AMoveWaitsForAReplyThatHasBegunButNotForEver) {
+  home.guest->connection(2).back_up(time, false);
+  time += 1s;
+  say("SET 1 a\r\n");
+  forward();
+  checkpoint();
+  EXPECT_EQ(say(""), kOk);
+  EXPECT_EQ(say("SET 1 b\r\n", 2), "+");
+  EXPECT_FALSE(home.queue().is_ready_to_move(time));
+  EXPECT_FALSE(home.queue().is_ready_to_move(time + 400ms));
+  EXPECT_TRUE(home.queue().is_ready_to_move(time + 500ms));
+
+  home.guest->connection(2).back_up(time, false);
+  run();
+  EXPECT_FALSE(home.queue().is_ready_to_move(time));
+  forward();
+  checkpoint();
+  EXPECT_EQ(say("", 2), "OK\r\n");
+  EXPECT_TRUE(home.queue().is_ready_to_move(time));
+}
+
 }  // namespace
 }  // namespace caravan

@@ -71,6 +71,7 @@ void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   state.steps_at_checkpoint = vm.execution().steps();
   state.loan = loan;
   state.last = state.repeat = false;
+  state.states.start_again();
   lent_.push_back(guest);
   to_credit_.push_back(guest);
   share_credit();
@@ -342,6 +343,8 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   checkpoint.set_loan(state.loan);
   checkpoint.set_number(++state.checkpoints_taken);
   checkpoint.set_state(std::move(taken.state));
+  if (repeats) state.states.start_again();
+  if (importer_.offer().wants_bases()) state.states.pack(checkpoint);
   destination_.tell(protocol::Checkpoint{guest, state.loan, checkpoint.number(), state.last});
 
   state.dirtied_at_checkpoint = vm.memory().pages_dirtied();

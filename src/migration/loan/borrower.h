@@ -14,6 +14,7 @@
 #include "migration/participant.h"
 #include "migration/policy/credit.h"
 #include "migration/transfer/page_readers.h"
+#include "migration/transfer/states.h"
 
 namespace caravan {
 
@@ -116,6 +117,7 @@ class Borrower {
     uint64_t replied_at_checkpoint = 0;
     uint64_t replied_at_acknowledgement = 0;
     Excerpt start;
+    StatePacker states;
     uint64_t debt = 0;    // Its part of `debt_`.
     bool slowed = false;  // And of `slowed_`.
     uint64_t steps_at_checkpoint = 0;

@@ -3,13 +3,18 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "migration/loan/patience.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan {
 namespace {
 
 using namespace protocol;
 using namespace protocol::source_loan;
+
+// P4's second, less the time for which the source waits after a lease, and as much again to spare.
+constexpr Duration kLongestWaitNearby = 1s - 2 * kLeaseSlack;
+constexpr Duration kLongestWait = 2 * kLongestLease;
+static_assert(kLongestWait + kLeaseWait < kLongestStop, "P10 leaves room for a lease after it");
 
 // Leases and fetched pages take the same lane.
 constexpr int64_t kMostMessageBytes = 32 * kKiB;
@@ -79,9 +84,8 @@ void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_pe
     if (std::exchange(guests_[guest].swamped, swamped) && !is_away(guest))
       clients_outrun_link_ |= std::exchange(guests_[guest].was_swamped, true);
     if (since == kNever) continue;
-    const Instant overdue_at = source_.may_be_nearby()
-                                   ? patience_ends_at(guest, since) - kLapseGrace
-                                   : since + kLongestWait;
+    const Instant overdue_at =
+        source_.may_be_nearby() ? since + kLongestWaitNearby - kLapseGrace : since + kLongestWait;
     if (doomed || overdue_at < source_.now()) source_.tell(Overdue{guest});
   }
   if (!line_.empty()) source_.wake(Duty::kSendControl);
@@ -109,7 +113,6 @@ int64_t Forwarder::pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& re
     return 0;
   Excerpt excerpt = group_[guest]->lending()->queue().requests(state.sent, most_bytes);
   const int64_t bytes = std::ssize(excerpt.bytes);
-  if (state.replies_told != excerpt.consumed) state.answered_at = source_.now();
   if (std::exchange(state.replies_told, excerpt.consumed) == excerpt.consumed && bytes == 0)
     return 0;
   state.sent = excerpt.end();
@@ -171,10 +174,6 @@ std::optional<Instant> Forwarder::client_waits_since(GuestIndex guest) const {
                   guests_[guest].lent_at);
 }
 
-Instant Forwarder::patience_ends_at(GuestIndex guest, Instant since) const {
-  return end_of_patience({since, guests_[guest].answered_at, guests_[guest].last_resort});
-}
-
 // Of the loans that can be ended.
 Duration Forwarder::longest_grant() const {
   if (!source_.may_be_nearby()) return kLongestLease;
@@ -183,7 +182,7 @@ Duration Forwarder::longest_grant() const {
     const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
     if (lent == nullptr || lent->has_leave) continue;
     if (const std::optional<Instant> since = waiting_since(guest))
-      longest = std::min(longest, patience_ends_at(guest, *since) - source_.now());
+      longest = std::min(longest, *since + kLongestWaitNearby - source_.now());
   }
   return longest;
 }

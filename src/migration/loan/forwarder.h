@@ -47,16 +47,16 @@ class Forwarder {
     Instant lent_at{};
     uint64_t sent = 0;          // Of its requests.
     uint64_t replies_told = 0;  // The destination knows that its clients have had these.
-    Instant answered_at{};      // When they last had one.
-    bool last_resort = false;   // As in LentWait.
-    bool swamped = false;       // At the last tick.
-    bool was_swamped = false;   // As an earlier loan ended.
+    // It has been lent although clients are known to outrun the link, since it could not stand
+    // still for long enough. So it keeps that loan for as long as P4 lets its clients wait.
+    bool last_resort = false;
+    bool swamped = false;      // At the last tick.
+    bool was_swamped = false;  // As an earlier loan ended.
     bool in_line = false;
     bool quiet = false;  // No request waited at the last tick, and it has not rung since.
   };
 
   bool is_away(GuestIndex guest) const;
-  Instant patience_ends_at(GuestIndex guest, Instant since) const;
   // Returns how many bytes of requests that has added.
   int64_t pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& requests);
 

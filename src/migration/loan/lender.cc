@@ -55,7 +55,8 @@ policy::Staging Lender::staging() const {
 
 void Lender::end_audit(GuestIndex guest) {
   audit_.end(guest);
-  digests_[guest] = {};
+  passed_ -= std::exchange(digests_[guest], {}).match ? 1 : 0;
+  std::erase(untold_, guest);
 }
 
 Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payload) {
@@ -125,7 +126,10 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
   RETURN_IF_ERROR(add_check(staged, checkpoint));
   if (!checkpoint.parts().empty()) RETURN_IF_ERROR(add_checks_of_parts(staged, checkpoint));
   if (!wanted(staged)) return staged;  // Its copy may be gone.
-  auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(),
+  const Result<std::string_view> state = states_[guest].unpack(checkpoint);
+  if (absl::IsNotFound(state.status())) return staged;
+  RETURN_IF_ERROR(state.status());
+  auto replacement = group_[guest]->lending()->stage(staged.written, *state,
                                                      from_wire(checkpoint.replies()), staging_);
   if (replacement.ok()) {
     staged.replacement = *std::move(replacement);
@@ -297,7 +301,33 @@ void Lender::judge(GuestIndex guest) {
     return source_.tell(protocol::GiveUp{
         fmt::format("the process of VM {} died on {}", vm.name(), source_.terms().source)});
   }
-  mismatch ? report(*mismatch) : source_.tell(protocol::Audited{guest});
+  if (mismatch) return report(*mismatch);
+  ++passed_;
+  untold_.push_back(guest);
+  tell_audited();
+}
+
+// The word of an audit may bring the leave, and from then on any request may have to be sent on.
+void Lender::tell_audited() {
+  const Instant now = source_.now();
+  const auto is_unready = [&](GuestIndex guest) {
+    return checkpointing(protocol_.loan(guest)) &&
+           !group_[guest]->lending()->queue().is_ready_to_move(now);
+  };
+  const bool each = source_.terms().commit_each;
+  if (!each && !untold_.empty() && passed_ == group_.size() &&
+      std::ranges::count_if(source_.terms().all_guests(), is_unready) > 0)
+    return;
+  for (const GuestIndex guest : std::exchange(untold_, {})) {
+    if (!audited(guest)) continue;
+    each&& is_unready(guest) ? untold_.push_back(guest) : source_.tell(protocol::Audited{guest});
+  }
+}
+
+void Lender::tick() {
+  hashing_.sample(audit_.frames_hashed(), source_.now());
+  audit_pages_per_s_ = std::max(audit_pages_per_s_, hashing_.per_second());
+  tell_audited();
 }
 
 void Lender::report(const Mismatch& mismatch) {

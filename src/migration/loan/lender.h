@@ -6,10 +6,12 @@
 #include <utility>
 #include <vector>
 
+#include "base/meters.h"
 #include "migration/participant.h"
 #include "migration/policy/situation.h"
 #include "migration/transfer/audit.h"
 #include "migration/transfer/mismatch.h"
+#include "migration/transfer/states.h"
 
 namespace caravan {
 
@@ -49,6 +51,8 @@ class Lender final : public Reclaimable {
   // The destination's half of a guest's audit, and a slice of ours. The latter releases the lock.
   Status receive(GuestIndex guest, const wire::Digests& digests);
   bool audit_some();
+  void tick();
+  double audit_pages_per_s() const { return audit_pages_per_s_; }  // The most that it has shown.
   bool audits(GuestIndex guest, uint32_t loan) const {
     return loan != 0 && loan == audit_.loan(guest);
   }
@@ -113,6 +117,7 @@ class Lender final : public Reclaimable {
   void fill(std::span<Staged> checkpoints);
   void check_reads(Staged& checkpoint) const;  // Without the lock.
   void judge(GuestIndex guest);
+  void tell_audited();
   void report(const Mismatch& mismatch);
 
   Participant& source_;
@@ -123,6 +128,11 @@ class Lender final : public Reclaimable {
   PerGuest<Digests> digests_;
   PerGuest<uint64_t> last_applied_;   // The number of a checkpoint.
   std::vector<Mismatch> mismatches_;  // The first of each guest.
+  PerGuest<StateUnpacker> states_{group_.size()};
+  size_t passed_ = 0;               // Guests whose digests match.
+  std::vector<GuestIndex> untold_;  // Those of them that the protocol has yet to hear of.
+  RateMeter hashing_{200ms};
+  double audit_pages_per_s_ = 0;
 
   Reservation staging_{host_.store()};
   uint32_t checkpoint_pages_ = 0;

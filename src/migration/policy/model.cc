@@ -124,9 +124,10 @@ bool worth_a_crawl(const Situation& now, const Guests& wave) {
 }
 
 Duration stop_time(const Situation& now, const Guests& guests) {
+  const double frames =
+      std::min(now.total(&GuestFigures::pages, guests), static_cast<double>(now.footprint));
   return time_to_send(now, (now.shares_left + frames_of(now, guests)) / kSureShare) +
-         time_to_audit(std::min(now.total(&GuestFigures::pages, guests),
-                                static_cast<double>(now.footprint))) +
+         from_seconds(frames / std::max(kAuditPagesPerS, now.audit_pages_per_s)) +
          2 * now.round_trip;
 }
 

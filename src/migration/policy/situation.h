@@ -76,6 +76,7 @@ struct Situation {
   bool heavy = false;  // Some guest is: see Lending::heavy.
   Staging staging = Staging::kNone;
   bool clients_outrun_link = false;  // A loan has ended over what its clients asked for.
+  double audit_pages_per_s = 0;      // The most that the source's audit has done so far.
   bool may_hand_over = true;         // A guest that left now would find a lease, and etcd.
   PerGuest<GuestFigures> guests;
   uint64_t footprint = 0;  // The frames of the whole group, as surveyed.

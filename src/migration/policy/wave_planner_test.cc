@@ -353,6 +353,18 @@ TEST(WavePlanner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
   EXPECT_EQ(plan(planner, now), guests({0}));
 }
 
+TEST(WavePlanner, GivesLoansUpToClientsOnceTheAuditHasProvedQuickEnoughForAStop) {
+  Situation now = situation({{.pages = 9'000'000}});
+  now.footprint = 9'000'000;
+  now.clients_outrun_link = true;
+  WavePlanner planner = planner_for(Options::AUTO);
+  plan(planner, now);
+  EXPECT_TRUE(planner.lends(now));
+  now.audit_pages_per_s = 4e6;
+  plan(planner, now);
+  EXPECT_FALSE(planner.lends(now));
+}
+
 TEST(WavePlanner, FallsBackToPreCopyWhileTheWayBackIsTooSlowForLoans) {
   Situation now = situation({writing(500), writing(500)});
   WavePlanner planner = planner_for(Options::AUTO);

@@ -1,1 +1,1 @@
-caravan_library(transfer USES caravan::hypervisor caravan::wire_proto)
+caravan_library(transfer USES caravan::hypervisor caravan::wire_proto PkgConfig::zstd)

@@ -90,6 +90,7 @@ class Audit {
     return to_sweep_.size() > (puts_shares_off_ && begun_ < guests_.size() ? 1 : 0);
   }
 
+  uint64_t frames_hashed() const { return private_hashed_ + shared_hashed_; }  // By sweeps.
   bool complete(GuestIndex guest) const { return guests_[guest].complete; }
   size_t blocks(GuestIndex guest) const {
     return (group_[guest]->memory().pages() - 1) / kBlockPages + 1;

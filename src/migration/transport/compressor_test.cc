@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
 #include <vector>
 
 #include "base/random.h"
@@ -40,6 +42,47 @@ TEST(Compressor, RestsOnNoiseAndWakesAgain) {
   while (!compressor.compress(zeros)) ASSERT_LE(++passed_over, 64);
   EXPECT_GT(passed_over, 0);
   EXPECT_TRUE(compressor.compress(zeros).has_value());
+}
+
+TEST(Compressor, ADeeperLevelRefersToEarlierPayloadsWhateverComesBetween) {
+  const std::vector<std::byte> half = pages_of_which(4 * kPageBytes);
+  Compressor compressor;
+  Decompressor decompressor;
+  int tiny = 0;
+  for (uint64_t turn = 0; turn < 600; ++turn) {
+    std::vector<std::byte> bytes = half;
+    if (mix(turn, 1) % 20 == 0) fill_with_noise(bytes, turn);
+    const auto packed = compressor.compress(bytes, std::array{1, 3, 9, 5}.at(mix(turn / 9) % 4));
+    if (!packed) continue;
+    tiny += packed->size() < 100 ? 1 : 0;
+    Payload payload;
+    ASSERT_TRUE(decompressor.decompress(*packed, payload).ok());
+    ASSERT_TRUE(std::ranges::equal(payload.bytes(), bytes));
+  }
+  EXPECT_GT(tiny, 200);
+
+  Compressor other;
+  const auto packed = other.compress(half, 3).value();
+  Payload payload;
+  EXPECT_FALSE(Decompressor().decompress(packed.first(packed.size() - 1), payload).ok());
+}
+
+TEST(Effort, GoesAsDeepAsItsProcessorsAllowAndFollowsThem) {
+  Effort effort;
+  Instant now{};
+  const auto level_with = [&](double most_processors, double at_level_1) {
+    const std::map<int, double> costs{{1, 1}, {3, 2.5}, {5, 6.5}, {9, 15}};
+    for (const Instant end = now + 2s; now < end; now += 5ms) {
+      effort.spend(from_seconds(0.005 * at_level_1 * costs.at(effort.level())));
+      effort.review(most_processors, now);
+    }
+    return effort.level();
+  };
+  EXPECT_EQ(level_with(2, 1.4), 1);
+  EXPECT_EQ(level_with(5, 1.4), 3);
+  EXPECT_EQ(level_with(5, 0.14), 9);
+  EXPECT_EQ(level_with(5, 3), 1);
+  EXPECT_EQ(level_with(5, 0), 1);
 }
 
 }  // namespace

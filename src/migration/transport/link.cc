@@ -190,7 +190,7 @@ Status Link::send(const Pump& pump) {
     const bool slow_link = message.header.has_frames() && sending_bytes_per_s_ < kStreamBytesPerS;
     const bool compress = compress_ && bulk && !message.header.has_padding() &&
                           (slow_link || opening == Opening::kLinkBusy || outflow.backed_up());
-    RETURN_IF_ERROR(transmit(pump, message, compress ? &compressor : nullptr));
+    RETURN_IF_ERROR(transmit(pump, message, compress ? &compressor : nullptr, slow_link));
     if (message.can_gather) std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
   }
   return error(Code::kCancelled, "the link was closed");
@@ -215,9 +215,13 @@ void Link::tend_bulk(const Pump& pump, Outflow& outflow) {
     outflow.catch_up(receiving_rate_.per_second(), Clock::now());
 }
 
-Status Link::transmit(const Pump& pump, const Message& message, Compressor* compressor) {
+Status Link::transmit(const Pump& pump, const Message& message, Compressor* compressor,
+                      bool slow_link) {
   const std::span<const std::byte> plain = message.payload.bytes();
-  const auto packed = compressor != nullptr ? compressor->compress(plain) : std::nullopt;
+  const Instant began = Clock::now();
+  const int level = slow_link ? effort_.level() : Compressor::kQuickest;
+  const auto packed = compressor != nullptr ? compressor->compress(plain, level) : std::nullopt;
+  if (packed && slow_link) effort_.spend(Clock::now() - began);
   const size_t bytes = message.own_bytes() - plain.size() + packed.value_or(plain).size();
   pacer_.charge(bytes, Clock::now());
   bytes_sent_ += bytes;
@@ -250,6 +254,8 @@ Link::Opening Link::wait_for_opening(const Pump& pump) {
 
 void Link::choose_width(const Pump& first) {
   constexpr double kStreamWindowBytes = 1e6;
+  constexpr double kShareForCompression = 1.0 / 3;  // Of the host's processors.
+  constexpr double kBusyShareOfStream = 2.0 / 3;    // With more, the link would wait for it.
 
   const Instant now = Clock::now();
   if (now - width_chosen_at_ < 5ms) return;
@@ -257,7 +263,11 @@ void Link::choose_width(const Pump& first) {
   payload_rate_.sample(payload_bytes_, now);
   sending_rate_.sample(bytes_sent_, now);
   sending_bytes_per_s_ = sending_rate_.per_second();
-  const double for_processors = payload_rate_.per_second() / kStreamBytesPerS;
+  effort_.review(std::min(kShareForCompression * processors_,
+                          kBusyShareOfStream * static_cast<double>(bulk_senders_)),
+                 now);
+  const double for_processors = std::max(payload_rate_.per_second() / kStreamBytesPerS,
+                                         effort_.processors() / kBusyShareOfStream);
   const double held_s =
       to_seconds(shortest_round_trip(first.stream->fd())) * (lossy_path_ ? kRepairRoundTrips : 1);
   const double for_windows = sending_rate_.per_second() * held_s / kStreamWindowBytes;

@@ -10,6 +10,7 @@
 #include "base/meters.h"
 #include "base/mutex.h"
 #include "base/notifier.h"
+#include "base/resources.h"
 #include "base/threads.h"
 #include "migration/transfer/message.h"
 #include "migration/transport/carrier.h"
@@ -66,7 +67,7 @@ class Link final : public Carrier {
   enum class Opening { kNotYet, kOnlyBrief, kLinkIdle, kLinkBusy };
   Opening wait_for_opening(const Pump& pump);
   void tend_bulk(const Pump& pump, Outflow& outflow);
-  Status transmit(const Pump& pump, const Message& message, Compressor* compressor);
+  Status transmit(const Pump& pump, const Message& message, Compressor* compressor, bool slow_link);
   void choose_width(const Pump& first);
 
   Ports ports_;
@@ -92,6 +93,8 @@ class Link final : public Carrier {
   RateMeter sending_rate_{20ms};
   RateMeter receiving_rate_{500ms};
   Instant width_chosen_at_{};
+  Effort effort_;
+  const unsigned processors_ = usable_processors();
 
   mutable Mutex peers_mutex_;                             // Taken after any other.
   std::vector<PeerHost> peers_ GUARDED_BY(peers_mutex_);  // One for each stream.

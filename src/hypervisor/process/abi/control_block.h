@@ -29,7 +29,7 @@ struct CpuState {
 // and rings. The agent makes them possible, sets `count` to 0 and rings back; the guest then tries
 // again, and may fault again. It leaves the line alone while `count` is not 0.
 struct FaultLine {
-  static constexpr uint32_t kMaxPages = 256;  // More than one only while a guest prepares.
+  static constexpr uint32_t kMaxPages = 256;
 
   std::atomic<uint32_t> count = 0;
   Access access = Access::kRead;
@@ -111,7 +111,11 @@ struct ControlBlock {
   // At this instant the guest opens the gate itself, if that may lapse.
   std::atomic<Instant> pause_lapses_at = Instant{};
 
-  std::array<uint64_t, 3> later_padding{};
+  // The guest may soon move, so until this instant it begins no reply ahead of its request's
+  // execution. It sets the second before it looks at the first, and while any such reply is open.
+  std::atomic<Instant> begins_no_reply_until = Instant{};
+  std::atomic<uint64_t> has_begun_replies = 0;
+  uint64_t later_padding = 0;
 
   // What `moved_to` and `may_move_to` stand for, if that is an IPv6 address.
   SharedEndpoint moved_to_ipv6;

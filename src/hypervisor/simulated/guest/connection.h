@@ -61,6 +61,7 @@ class Connection {
   // Sees to it that the client has something to acknowledge. That may be the next byte of the
   // reply to request(), and the connection ends if the reply turns out to be another.
   void seek_proof();
+  bool has_begun_reply() const { return !begun_.empty(); }
   // Whether open_until() may yet grow, if no further request is answered.
   bool may_prove_open() const {
     return !in_doubt() || (backed_up() && (unacknowledged_ || unsent_bytes_ > 0));

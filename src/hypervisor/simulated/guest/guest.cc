@@ -13,6 +13,9 @@ namespace {
 // A batch lasts about 100 us, which is how long a client or the lease can go unnoticed.
 constexpr int kStepsPerBatch = 64;
 constexpr int kRequestsPerBatch = 64;
+// Fewer are not worth a guest that is slower to stop, and more would hold the host's lock too long.
+constexpr size_t kLeastWritesAhead = 4;
+constexpr size_t kMostWritesAhead = 32;
 
 // Past these, a client's requests wait until it has taken its replies.
 constexpr size_t kMaxUnsentBytesEach = 8 * kMiB;
@@ -35,6 +38,8 @@ bool has_room(const Connection& connection, size_t unsent_in_all) {
   const size_t unsent = connection.unsent_bytes();
   return unsent == 0 || (unsent <= kMaxUnsentBytesEach && unsent_in_all <= kMaxUnsentBytesInAll);
 }
+
+bool has_begun_reply(const Client* client) { return client->connection.has_begun_reply(); }
 
 }  // namespace
 
@@ -86,14 +91,19 @@ Guest::Effects Guest::run(Instant now) {
   }
   if (control_.gate.may_lapse() && has_come(control_.pause_lapses_at)) control_.gate.lapse();
   // It tries the gate even with nothing to do, so that it is rung whenever its state was replaced.
-  if (!effects_.retired && control_.gate.try_enter()) {
-    if (now < control_.lease_end.load())
+  if ((!effects_.retired || control_.gate.owes_writes()) && control_.gate.try_enter()) {
+    if (!effects_.retired && now < control_.lease_end.load()) {
       execute_batch(/*serve=*/!there && now < control_.turn_away_at.load());
+    } else {
+      control_.gate.take_owed_writes();
+    }
     effects_.ring_agent |= control_.gate.leave_and_ring();
   }
 
   if (waiting_room_) hand_out_replies(there);
   if (!there) turn_away_if_due();
+  if (control_.has_begun_replies != 0 && std::ranges::none_of(clients_.busy(), has_begun_reply))
+    control_.has_begun_replies = 0;
 
   const Instant exit_at = control_.exit_at;
   effects_.exit = now >= exit_at;
@@ -194,20 +204,40 @@ void Guest::post_pages_to_prepare(Access access) {
 void Guest::take_steps() {
   // While a fault is out, the agent may be moving the very page that the next step needs.
   if (control_.workload_faults.count != 0) return;
+  const uint64_t owed_until = control_.gate.take_owed_writes() ? owed_until_ : 0;
   CpuState& cpu = control_.cpu;
   double next = workload_.next_step_time(cpu);
   if (std::isinf(next)) return;
 
   pacer_.advance(now_, workload_.last_step_time(cpu), next);
-  for (int done = 0; done < kStepsPerBatch && pacer_.due(next) && !control_.gate.closing();
-       ++done) {
-    if (throttled()) return;
+  for (int done = 0; done < kStepsPerBatch && pacer_.due(next); ++done) {
+    if (cpu.steps >= owed_until && control_.gate.closing()) break;
+    if (cpu.steps >= owed_until && throttled()) return;
     if (const std::optional<Fault> fault = workload_.step(cpu, memory_)) {
+      if (fault->access == Access::kWrite) return post_due_writes(fault->page);
       return post(control_.workload_faults, fault->access, {&fault->page, 1});
     }
     next = workload_.next_step_time(cpu);
   }
   if (!std::isinf(next)) effects_.wake_at = std::min(effects_.wake_at, pacer_.wake_for(next));
+}
+
+// A round trip to the agent costs several times what a split does, so one serves all the writes
+// that are due. Each page counts as dirtied once it is granted, so they keep within the dirty
+// limit.
+void Guest::post_due_writes(PageNumber first) {
+  const uint64_t limit = control_.dirty_limit;
+  const uint64_t room = limit - std::min<uint64_t>(limit, control_.pages_dirtied);
+  const Workload::Outlook outlook = workload_.look_ahead(
+      control_.cpu, pacer_.time(), kStepsPerBatch, std::min<uint64_t>(room, kMostWritesAhead));
+  std::vector<PageNumber> pages{first};
+  for (const PageNumber page : outlook.pages_written) {
+    if (page != first && memory_.is_protected(page)) pages.push_back(page);
+  }
+  if (pages.size() < kLeastWritesAhead)
+    return post(control_.workload_faults, Access::kWrite, {&first, 1});
+  owed_until_ = outlook.last_write;
+  post(control_.workload_faults, Access::kWriteAhead, pages);
 }
 
 bool Guest::throttled() {
@@ -336,7 +366,8 @@ bool Guest::serve(Client& client, bool lent) {
 
 // A reply that has begun cannot become MOVED, so none begins while the guest is about to move.
 void Guest::seek_proof(Client& client) {
-  if (control_.may_move_to != 0) return;
+  control_.has_begun_replies = 1;
+  if (control_.may_move_to != 0 || !has_come(control_.begins_no_reply_until)) return;
   if (!client.connection.awaits_confirmation()) client.doubted_since = now_;
   client.connection.seek_proof();
   has_come(client.doubted_since + kPatience);

@@ -75,6 +75,7 @@ class Guest {
   bool throttled();
   void post(FaultLine& line, Access access, std::span<const PageNumber> pages);
   void post_pages_to_prepare(Access access);
+  void post_due_writes(PageNumber first);
 
   // These execute requests inside the gate, or else queue them for a guest that is `lent`.
   void serve_clients(bool lent);
@@ -101,6 +102,7 @@ class Guest {
   Clients clients_;
   WriteOrder order_;
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
+  uint64_t owed_until_ = 0;  // The step of the last write that it has asked for ahead.
 
   // Of the current run().
   Instant now_;

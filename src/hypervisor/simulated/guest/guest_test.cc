@@ -140,6 +140,29 @@ TEST(Guest, GoesIdleAtMaxSteps) {
   EXPECT_EQ(rig.ask("PING"), kPong);
 }
 
+TEST(Guest, AsksForAllWritesThatAreDueAndDoesNotStopBeforeItHasMadeThem) {
+  Rig rig("cow_fraction=1 writes_per_s=5000 reads_per_s=5000");
+  rig.start();
+  rig.control.dirty_limit = rig.control.pages_dirtied + 20;
+  rig.now += 10ms;
+  rig.run();
+  const FaultLine& line = rig.control.workload_faults;
+  ASSERT_EQ(line.access, Access::kWriteAhead);
+  ASSERT_EQ(line.count, 20);
+  std::vector<uint32_t> asked;
+  for (const PageNumber page : std::span(line.pages).first(line.count)) asked.push_back(raw(page));
+  std::ranges::sort(asked);
+
+  rig.control.gate.expect_writes();
+  rig.answer_faults();
+  rig.control.dirty_limit = 0;
+  rig.control.gate.close();
+  EXPECT_FALSE(rig.control.gate.stopped());
+  EXPECT_TRUE(rig.run().ring_agent);
+  EXPECT_TRUE(rig.control.gate.stopped());
+  EXPECT_EQ(rig.harvest(), asked);
+}
+
 TEST(Guest, SleepsOnAnUnansweredFaultAndStillServesClients) {
   Rig rig("cow_fraction=1");
   rig.start();

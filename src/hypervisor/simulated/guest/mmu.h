@@ -32,6 +32,11 @@ class Mmu final : public Memory {
   const std::byte* readable(PageNumber page) override;
   std::byte* writable(PageNumber page) override;
   void mark_written(PageNumber page) override;
+  // Whether the page is here, and only needs leave to be written.
+  bool is_protected(PageNumber page) const {
+    const Mapping mapping = table_.get(page);
+    return !mapping.writable && !arena_.absent(mapping.frame);
+  }
 
   // Reads a page that the agent may be moving this very moment, to answer a fault on the other
   // FaultLine. False if the read faults.

@@ -190,14 +190,28 @@ TEST_F(Order, AFullConnectionIsNeverRefusedButAskedForProof) {
   EXPECT_EQ(say(1, ""), "K\r\n");
 }
 
-TEST_F(Order, KnownDefectNorDoesACommitCloseOneThatIsProvingItself) {
+TEST_F(Order, AMoveIsToldToWaitForOneThatIsProvingItself) {
   guest->connection(1).back_up(now, false);
   run_for(1ms);
   EXPECT_EQ(ask("SET 1 new"), kOk);
-  std::string reply = say(1, "SET 1 old\n");
+  EXPECT_EQ(say(1, "SET 1 old\n"), "+");
+  control.begins_no_reply_until = now + 3s;
+  run_for(40ms);
+  EXPECT_NE(control.has_begun_replies, 0);
+  guest->connection(1).back_up(now, false);
+  EXPECT_EQ(say(1, ""), "OK\r\n");
+  EXPECT_EQ(control.has_begun_replies, 0);
+}
+
+TEST_F(Order, AndOneThatWouldBeginToThenIsSentOn) {
+  guest->connection(1).back_up(now, false);
+  run_for(1ms);
+  EXPECT_EQ(ask("SET 1 new"), kOk);
+  control.begins_no_reply_until = now + 3s;
+  EXPECT_EQ(say(1, "SET 1 old\n"), "");
+  EXPECT_EQ(control.has_begun_replies, 0);
   send_on();
-  reply += say(1, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, kAway), "reply");
+  EXPECT_EQ(say(1, ""), kAway);
 }
 
 TEST_F(Order, APauseUsesUpNoPatienceWithAFullConnection) {

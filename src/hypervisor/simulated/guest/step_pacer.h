@@ -24,6 +24,7 @@ class StepPacer {
     now_ = now;
   }
 
+  double time() const { return time_; }
   bool due(double step_time) const { return step_time <= time_; }
 
   // Steps are taken a tick's worth at a time, because waking up costs more than a step.

@@ -134,24 +134,48 @@ std::optional<Fault> Workload::read(CpuState& cpu, Memory& memory, double time) 
   return std::nullopt;
 }
 
-std::optional<Fault> Workload::write(CpuState& cpu, Memory& memory, double time) const {
+Workload::Target Workload::next_target(const CpuState& cpu, double time) const {
   const uint64_t bits = mix(write_seed_, cpu.registers[kWrites]);
   const uint32_t splittable = layout_.splittable_pages();
-  bool splits = false;
-  std::optional<PageNumber> page;  // A guest that may neither own nor split a page writes none.
   if (splittable > 0 && aims_at_shared_page(cpu.registers[kWrites])) {
-    splits = cpu.registers[kSplits] < splittable;
-    page = layout_.shared_page(splits ? cpu.registers[kSplits] : to_range(bits, splittable));
-  } else if (layout_.private_pages() > 0) {
-    page = layout_.private_page(
-        scatter(layout_.private_pages(), write_seed_, time)(write_ranks_.draw(bits)));
+    const bool splits = cpu.registers[kSplits] < splittable;
+    return {layout_.shared_page(splits ? cpu.registers[kSplits] : to_range(bits, splittable)),
+            splits};
   }
+  if (layout_.private_pages() == 0) return {};
+  return {layout_.private_page(
+      scatter(layout_.private_pages(), write_seed_, time)(write_ranks_.draw(bits)))};
+}
+
+std::optional<Fault> Workload::write(CpuState& cpu, Memory& memory, double time) const {
+  const auto [page, splits] = next_target(cpu, time);
   if (page) {
+    const uint64_t bits = mix(write_seed_, cpu.registers[kWrites]);
     if (const std::optional<Fault> fault = change(cpu, memory, *page, bits)) return fault;
   }
   cpu.registers[kSplits] += splits ? 1 : 0;
   ++cpu.registers[kWrites];
   return std::nullopt;
+}
+
+Workload::Outlook Workload::look_ahead(CpuState cpu, double time, size_t most_steps,
+                                       size_t most_writes) const {
+  Outlook outlook;
+  for (;
+       most_steps > 0 && outlook.pages_written.size() < most_writes && next_step_time(cpu) <= time;
+       --most_steps, ++cpu.steps) {
+    const double write_time = clock_.write_time(cpu.registers[kWrites] + 1);
+    if (clock_.read_time(cpu.registers[kReads] + 1) <= write_time) {
+      ++cpu.registers[kReads];
+      continue;
+    }
+    const auto [page, splits] = next_target(cpu, write_time);
+    if (page) outlook.pages_written.push_back(*page);
+    outlook.last_write = cpu.steps + 1;
+    cpu.registers[kSplits] += splits ? 1 : 0;
+    ++cpu.registers[kWrites];
+  }
+  return outlook;
 }
 
 std::optional<Fault> Workload::change(const CpuState& cpu, Memory& memory, PageNumber page,

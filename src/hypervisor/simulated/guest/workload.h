@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "hypervisor/process/abi/control_block.h"
 #include "hypervisor/simulated/guest/memory.h"
@@ -33,8 +34,20 @@ class Workload {
   double last_step_time(const CpuState& cpu) const;
   double next_step_time(const CpuState& cpu) const;
   std::optional<Fault> step(CpuState& cpu, Memory& memory) const;
+  // What it will do next, as far as that is due by `time` and within these limits.
+  struct Outlook {
+    std::vector<PageNumber> pages_written;
+    uint64_t last_write = 0;  // As CpuState::steps will be after it.
+  };
+  Outlook look_ahead(CpuState cpu, double time, size_t most_steps, size_t most_writes) const;
 
  private:
+  struct Target {
+    std::optional<PageNumber> page;  // A guest that may neither own nor split a page writes none.
+    bool splits = false;
+  };
+
+  Target next_target(const CpuState& cpu, double time) const;
   std::optional<Fault> read(CpuState& cpu, Memory& memory, double time) const;
   std::optional<Fault> write(CpuState& cpu, Memory& memory, double time) const;
   std::optional<Fault> change(const CpuState& cpu, Memory& memory, PageNumber page,

@@ -55,10 +55,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A client waits for too long, or its request fails
 
-1. **A client may wait for up to 5 s on a short path, where P4 allows 1 s,** if clients ask for more than the link carries and the group is too large to stand still for its audit. Its loan is then kept as a last resort ([loan-windows.md](loan-windows.md)). The test is `Patience.KnownDefectALastResortKeepsToTheSecondOfP4Too`.
 1. **If the source's QEMU dies during a loan, its guest has no network until the commit,** since the keeper that has the tap ends with it ([frames-as-requests.md](frames-as-requests.md)). It has no test.
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
-1. **A connection with a megabyte of writes waiting is closed if the commit comes while it proves that it is open.** The write is not executed ([the entry](busy-pipelines.md)). The test is `Order.KnownDefectNorDoesACommitCloseOneThatIsProvingItself`.
 1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced, and neither has a test.
 1. **On a very busy machine, a way back that falls to 200 kbit/s can keep a client waiting for just over a second.** A loan may take about 0.9 s of that by design. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle` failed in 1 run of 20 at a load of 115, with 1.026 s.
 1. **If a path that was slow from the start is cut within 0.1 s of its recovery, a client waits for up to 1.6 s,** against P4. The source has not yet heard that the long lease was replaced ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `SlowStart.KnownDefectAndOfOneThatComesJustAsThePathRecovers`.

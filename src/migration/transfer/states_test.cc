@@ -47,7 +47,7 @@ TEST(States, OneWhoseBaseWasLostIsOfNoUseUntilThePackerStartsAgain) {
 
 TEST(States, AWrongBaseOrACutShortStateIsAnError) {
   std::string state = noise(10'000);
-  const std::string difference = pack_state(state, state).value();
+  const std::string difference = pack_state(noise(10'000), state).value();
   EXPECT_FALSE(unpack_state(difference.substr(0, difference.size() - 1), state).ok());
   state[5000] ^= 1;
   EXPECT_FALSE(unpack_state(difference, state).ok());

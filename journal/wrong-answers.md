@@ -54,6 +54,16 @@ option of the type FILE or DIR. A path that exists passes, so an agent that has 
 `--store-file` took an unmarked file of exactly the store's size for one of 0.1.0. It no longer does. Where there are no extended attributes,
 the mark is the sticky bit. The tests are in `test_meant_files.py`.
 
+## A save that a snapshot cleared
+
+A snapshot was taken while some VMs were saved. They resumed and moved to a neighbour. Then their first host came back with its old disk, and the registry
+was restored while the neighbour's agent was down. The snapshot's records matched the file, so the VMs ran on both hosts until the neighbour reported.
+
+To clear a save concludes that no other host has its VMs, which is what P11 forbids during a recovery. So a save now waits, loaded, until no host is awaited,
+as a revival does, and `--force` overrides that. The price is that after a restore one silent host holds up every other's resume until it is given up.
+We saw no narrower rule, since the snapshot cannot say where the VMs went. The test is
+`test_an_old_save_does_not_resume_while_the_host_that_has_its_vms_is_awaited`.
+
 ## An order without an event
 
 What the command line writes to the registry itself, it then records by a second write. If the members were silent for just that one, the command warned

@@ -15,6 +15,7 @@ from pathlib import Path
 from time import monotonic as now
 
 import churn
+import drills_disks
 import drills_emptying
 import drills_fleet
 import drills_ledger
@@ -39,6 +40,7 @@ SETS = (
     drills_service.DRILLS,
     drills_upgrade.DRILLS,
     drills_guests.REAL_DRILLS,
+    drills_disks.DRILLS,
 )
 DRILLS = {each.__name__: each for drills in (*SETS, drills_guests.LARGE_DRILLS) for each in drills}
 

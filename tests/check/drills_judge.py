@@ -349,6 +349,7 @@ KEEP_ALL = {
     "upgrade_ledger": 95,
     "real_moves": 96,
     "real_saves": 96,
+    "disk_moves": 97,
     "large_ledger": 89,
 }
 JUDGES |= {name: kept_all(promise) for name, promise in KEEP_ALL.items()}

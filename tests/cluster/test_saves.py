@@ -130,6 +130,45 @@ def test_an_unattended_host_resumes_its_vms_before_its_uplink_is_back(cluster):
     writers.assert_nothing_lost()
 
 
+def test_an_old_save_does_not_resume_while_the_host_that_has_its_vms_is_awaited(cluster, herd):
+    a, b = cluster.hosts["a"], cluster.hosts["b"]
+    shut_down(a)
+    old_disk, old_registry = (
+        shutil.copytree(a.state_dir, cluster.directory / "old"),
+        cluster.snapshot(),
+    )
+    a.start()
+    wait_for(cluster, ("a", "running"))
+    cluster.cli("drain", "a", "--to", "b")
+    a.kill()
+    shutil.rmtree(a.state_dir)
+    old_disk.rename(a.state_dir)
+    b.kill_agent()
+    cluster.restore(old_registry)
+
+    a.start()
+
+    def decided():
+        vm = cluster.vms()[herd[0]]
+        return vm if vm["state"] == "running" or "yet to hear from b" in vm["note"] else None
+
+    assert wait_until(decided, "the save to be tried")["state"] == "saved"
+    b.start()
+    wait_for(cluster, ("b", "running"))
+    assert "have resumed" not in a.log().rpartition("listening on")[2]
+
+
+def test_a_save_resumes_once_no_host_is_awaited(cluster, herd):
+    a, b = cluster.hosts["a"], cluster.hosts["b"]
+    shut_down(a)
+    b.kill_agent()
+    cluster.restore(cluster.snapshot())
+    a.start()
+    wait_until(lambda: "yet to hear from b" in cluster.vms()[herd[0]]["note"], "the save to wait")
+    b.start()
+    wait_for(cluster, ("a", "running"))
+
+
 def test_a_damaged_save_never_runs(cluster, herd):
     a = cluster.hosts["a"]
     with Writers(cluster, herd) as writers:

@@ -128,7 +128,8 @@ Status Resumption::load(const Places& places, bool templates) {
   return loaded;
 }
 
-// A write that timed out may have been made, so only its repetition can end the wait.
+// A write that timed out may have been made, so only its repetition can end the wait. A
+// registry that is recovering is waited for likewise.
 Result<Resumption::Places> Resumption::spend(Places places) {
   std::set<uint64_t> raised;
   const std::vector<records::Vm> records = records_of(places);
@@ -136,8 +137,10 @@ Result<Resumption::Places> Resumption::spend(Places places) {
     Result<std::vector<records::Vm>> answer;
     while (!unheard_) {
       host_.lock.unlocked([&] { answer = host_.registry.spend_saves(some); });
-      terms_.awaits_registry = absl::IsUnavailable(answer.status());
+      terms_.awaits_registry =
+          absl::IsUnavailable(answer.status()) || absl::IsFailedPrecondition(answer.status());
       if (!terms_.awaits_registry) break;
+      for (const int place : places) group_.vm_at(place).saved->why = message_of(answer.status());
       unheard_ = host_.lock.wait_until([&] { return may_go_unheard(); }, 500ms);
     }
     terms_.awaits_registry = false;

@@ -277,7 +277,8 @@ Status Saves::obey(Kept& kept, const std::set<std::string>& names, bool force) {
   const auto stuck = [&] { return kept.terms.awaits_registry && !force; };
   host_.lock.wait_until([&] { return kept.orders_tried >= order || stuck(); }, Duration::max());
   if (stuck())
-    return error(Code::kUnavailable, "the VMs are loaded, and run once a member answers");
+    return error(Code::kUnavailable,
+                 "the VMs are loaded, and run once a member answers and no host is awaited");
 
   for (const auto& vm : kept.group->vms()) {
     if (!names.contains(vm->name())) continue;

@@ -3,6 +3,7 @@
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
 #include "registry/records/ownership.h"
+#include "registry/recovery/generation.h"
 
 namespace caravan {
 
@@ -25,8 +26,10 @@ Result<std::vector<records::Vm>> spend_saves(Store& store, const Incarnation& se
       if (same_place(*recorded, next)) raised.push_back(next);
     }
     if (parts.empty()) return true;
+    // The record may be a snapshot's, and the VM may since have resumed and gone to such a host.
+    RETURN_IF_ERROR(check_nobody_awaited(store, "clear a save"));
     // A commit gives a VM away without touching its key.
-    Transaction all{.conditions = {is_current(self),
+    Transaction all{.conditions = {is_current(self), nobody_awaited(),
                                    Condition::not_written_since(KeyRange::under(keys::moving()),
                                                                 ownership.revision())}};
     all.add_parts(std::move(parts));

@@ -120,6 +120,11 @@ class GuestMemory {
   // Forgets pages, and returns the way to give them their bytes. They land write-protected.
   virtual Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
                                                       Reservation& reservation) = 0;
+  // The same for pages that `lay_out` has made private, and that nothing has touched since.
+  virtual Result<std::unique_ptr<PageWriter>> install_first(std::span<const PageNumber> pages,
+                                                            Reservation& reservation) {
+    return install(pages, reservation);
+  }
   // In place of `install`, and before `map`: makes a page private in a frame that has its bytes
   // already, and that no page maps. False if it keeps no private pages in frames.
   virtual bool adopt(PageNumber /*page*/, FrameId /*frame*/) REQUIRES(frames_lock) { return false; }

@@ -12,9 +12,16 @@ using Origin = TemplateRecord::Origin;
 TemplateImage uploaded_image(api::TemplatePiece& piece,
                              const std::function<bool(api::TemplatePiece&)>& read) {
   return {piece.header(), [&, pages = piece.header().pages()](uint32_t page, std::string& slice) {
-            if ((page > 0 || piece.data().empty()) && !read(piece))
-              return invalid("the template's bytes end after {} of its {} pages", page, pages);
-            slice.swap(*piece.mutable_data());
+            // Pieces are small, and only whole slices are worth other threads.
+            const size_t wanted = slice.size();
+            for (slice.clear(); slice.size() < wanted; piece.clear_data()) {
+              if (piece.data().empty() && !read(piece)) {
+                return invalid("the template's bytes end after {} of its {} pages",
+                               page + slice.size() / kPageBytes, pages);
+              }
+              slice += piece.data();
+              if (piece.data().empty() || slice.size() % kPageBytes != 0) break;  // It is refused.
+            }
             return ok();
           }};
 }

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#if defined(__x86_64__)
+#include <emmintrin.h>
+#endif
 
 #include <cstring>
 
@@ -15,6 +18,41 @@ Result<Arena> Arena::map(Fd frames, Fd ledger) {
     return invalid("the ledger is too short for an arena of {} frames", arena.capacity());
   }
   return arena;
+}
+
+void Arena::visit(std::span<const FrameId> frames,
+                  absl::FunctionRef<void(size_t, PageView)> see) const {
+  constexpr size_t kFramesAhead = 2;
+  constexpr size_t kStartBytes = 512;
+  constexpr size_t kLineBytes = 64;
+  for (size_t i = 0; i < frames.size(); ++i) {
+    const PageView later = read(frames[std::min(i + kFramesAhead, frames.size() - 1)]);
+    for (size_t at = 0; at < kStartBytes; at += kLineBytes) __builtin_prefetch(&later[at]);
+    const PageView next = read(frames[std::min(i + 1, frames.size() - 1)]);
+    for (size_t at = kStartBytes; at < kPageBytes; at += kLineBytes)
+      __builtin_prefetch(&next[at], /*rw=*/0, /*locality=*/2);
+    see(i, read(frames[i]));
+  }
+}
+
+void Arena::stream_in(std::span<const FrameId> frames, std::span<const std::byte> bytes) const {
+  for (size_t i = 0; i < frames.size(); ++i) {
+    if (frames[i] == kZeroFrame) continue;
+    const PageView from = bytes.subspan(i * kPageBytes).first<kPageBytes>();
+#if defined(__x86_64__)
+    // These stores pass the cache, so the frame's old bytes are not read first.
+    const auto* const words = reinterpret_cast<const __m128i*>(from.data());
+    auto* const to = reinterpret_cast<__m128i*>(write(frames[i]).data());
+#pragma GCC unroll 4
+    for (size_t at = 0; at < kPageBytes / sizeof *to; ++at)
+      _mm_stream_si128(to + at, _mm_loadu_si128(words + at));
+#else
+    copy_page(from, write(frames[i]).data());
+#endif
+  }
+#if defined(__x86_64__)
+  _mm_sfence();
+#endif
 }
 
 void Arena::copy_in(std::span<const FrameId> frames, std::span<const std::byte> bytes) const {

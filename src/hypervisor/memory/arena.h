@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
@@ -42,21 +44,14 @@ class Arena {
   }
 
   // Shows each frame in turn, with its place in the list. The processor does not read ahead from
-  // one page to the next, so this asks for the start of each in good time.
-  template <typename See>
-  void visit(std::span<const FrameId> frames, See see) const {
-    constexpr size_t kFramesAhead = 2;
-    constexpr size_t kStartBytes = 512;
-    constexpr size_t kLineBytes = 64;
-    for (size_t i = 0; i < frames.size(); ++i) {
-      const PageView later = read(frames[std::min(i + kFramesAhead, frames.size() - 1)]);
-      for (size_t at = 0; at < kStartBytes; at += kLineBytes) __builtin_prefetch(&later[at]);
-      see(i, read(frames[i]));
-    }
-  }
+  // one page to the next, so this asks for each in good time.
+  void visit(std::span<const FrameId> frames, absl::FunctionRef<void(size_t, PageView)> see) const;
 
   // Fills each frame with its page of `bytes`, and passes over those of the zero frame.
   void copy_in(std::span<const FrameId> frames, std::span<const std::byte> bytes) const;
+
+  // The same for frames that have memory behind them, and that nobody is about to read.
+  void stream_in(std::span<const FrameId> frames, std::span<const std::byte> bytes) const;
 
   // Returns the memory behind a frame that stays in use, and unmaps it from every process.
   void hollow_out(FrameId frame) const;

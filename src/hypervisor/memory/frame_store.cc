@@ -130,6 +130,7 @@ void FrameStore::recover(FrameId frame, bool audited) {
   if (audited) templates_.accept_claim(frame);
   records_[frame].references += 1;
   if (references(frame) > 1) return;
+  note_first_reference(frame);
   free_list_.remove(frame);
   used_ += 1;
   peak_.set(used_);
@@ -162,11 +163,21 @@ void FrameStore::release(FrameId frame) {
   const uint32_t before = record.references;
   CHECK(before > 0);
   record.references.set(before - 1);
-  if (before == 1) free_if_unused(frame);
+  if (before > 1) return;
+  pins(frame) &= ~kReferenced;
+  free_if_unused(frame);
+}
+
+std::optional<uint32_t> FrameStore::count_pins_unlocked(FrameId frame, int more) {
+  const std::atomic_ref word = pins(frame);
+  for (uint32_t seen = kReferenced + (more < 0 ? 1 : 0); (seen & kReferenced) != 0;) {
+    if (word.compare_exchange_weak(seen, seen + more)) return seen + more - kReferenced;
+  }
+  return std::nullopt;
 }
 
 void FrameStore::unpin(FrameId frame) {
-  --records_[frame].pins;
+  --pins(frame);
   free_if_unused(frame);
 }
 
@@ -242,6 +253,7 @@ bool Reservation::allocate_absent(std::span<FrameId> frames) {
   charge(frames.size());
   for (const FrameId frame : frames) {
     store_.records_[frame].references.set(1);
+    store_.note_first_reference(frame);
     store_.arena_.set_absent(frame, true);
   }
   return true;
@@ -255,6 +267,7 @@ std::optional<FrameId> Reservation::allocate(Fill fill, FreeList::Extent* extent
 
   const FreeList::Frame frame = *taken;
   store_.records_[frame.id].references.set(1);
+  store_.note_first_reference(frame.id);
   store_.arena_.set_absent(frame.id, false);
   if (fill == Fill::kZeros && !frame.zeroed)
     std::ranges::fill(store_.arena_.write(frame.id), std::byte{0});
@@ -268,7 +281,7 @@ std::optional<FrameId> Reservation::allocate_pinned(std::optional<FrameId> wante
       is_free ? FreeList::Extent{raw(*wanted), raw(*wanted) + 1} : FreeList::Extent{};
   const std::optional<FrameId> frame = allocate(Fill::kAnything, is_free ? &just_that : nullptr);
   if (frame) {
-    ++store_.records_[*frame].pins;
+    ++store_.pins(*frame);
     store_.release(*frame);
   }
   return frame;
@@ -278,7 +291,20 @@ void Pins::add(FrameId frame) {
   frames_.push_back(frame);
   if (frame == kZeroFrame) return;
   CHECK(store_.in_use(frame));
-  ++store_.records_[frame].pins;
+  ++store_.pins(frame);
+}
+
+// An entry lets go of a frame before its reference is released. So if it still has the frame once
+// that is pinned, the pin came in time. If not, the frame may be another guest's by now.
+void Pins::add_mapped(absl::FunctionRef<FrameId()> look_up) {
+  if (const FrameId frame = look_up();
+      frame == kZeroFrame || store_.count_pins_unlocked(frame, 1)) {
+    frames_.push_back(frame);
+    if (look_up() == frame) return;
+    drop(1);
+  }
+  const FramesLocked locked(store_);
+  add(look_up());
 }
 
 void Pins::add(std::span<const FrameId> frames) {
@@ -294,7 +320,16 @@ std::optional<FrameId> Pins::add_new(Reservation& reservation, std::optional<Fra
 
 void Pins::drop(size_t most) {
   const size_t kept = frames_.size() - std::min(most, frames_.size());
+  uint64_t left_alone = 0;
   while (frames_.size() > kept) {
+    const FrameId last = frames_.back();
+    const std::optional<uint32_t> pins =
+        last == kZeroFrame ? 1 : store_.count_pins_unlocked(last, -1);
+    if (pins) {
+      left_alone += *pins == 0 && store_.references(last) == 1 ? 1 : 0;
+      frames_.pop_back();
+      continue;
+    }
     const FramesLocked locked(store_);
     for (uint32_t done = 0; done < kEntriesPerHold && frames_.size() > kept; ++done) {
       const FrameId frame = frames_.back();
@@ -302,6 +337,7 @@ void Pins::drop(size_t most) {
       if (frame != kZeroFrame) store_.unpin(frame);
     }
   }
+  if (left_alone > 0) store_.frames_left_alone_ += left_alone;
 }
 
 }  // namespace caravan

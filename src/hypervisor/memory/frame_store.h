@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
@@ -36,7 +38,8 @@ struct FrameIdentity {
 // Invariant: used() + reserved() <= cap() <= capacity(). Frames are had only through a Reservation.
 //
 // Thread-safe, by a FramesLocked. The totals, and a frame's references and identity, may be read
-// without it, each as of some moment.
+// without it, each as of some moment. A frame that has references may be pinned and unpinned
+// without it, so the streams of a fast link never wait for each other.
 class FrameStore : public FramesMutex {
  public:
   // In memory, or else in `file`.
@@ -74,13 +77,19 @@ class FrameStore : public FramesMutex {
 
   void retain(FrameId frame) REQUIRES(frames_lock) {
     if (frame == kZeroFrame) return;
-    CHECK(in_use(frame));
-    records_[frame].references += 1;
+    Record& record = records_[frame];
+    if (record.references == 0) [[unlikely]] {
+      CHECK(pinned(frame));
+      note_first_reference(frame);
+    }
+    record.references += 1;
   }
   void release(FrameId frame) REQUIRES(frames_lock);
   void unpin(FrameId frame) REQUIRES(frames_lock);  // After Reservation::allocate_pinned.
   uint32_t references(FrameId frame) const { return records_[frame].references; }
-  bool pinned(FrameId frame) const REQUIRES(frames_lock) { return records_[frame].pins != 0; }
+  bool pinned(FrameId frame) const REQUIRES(frames_lock) {
+    return (pins(frame).load(std::memory_order_acquire) & ~kReferenced) != 0;
+  }
   bool in_use(FrameId frame) const REQUIRES(frames_lock) {
     return references(frame) > 0 || pinned(frame);
   }
@@ -109,11 +118,23 @@ class FrameStore : public FramesMutex {
 
   struct Record {
     FramesCount<uint32_t> references;
-    uint32_t pins GUARDED_BY(frames_lock) = 0;
+    mutable uint32_t pins = 0;  // With kReferenced.
     FramesCount<uint32_t> generation;
   };
+  // While a frame's pins have this bit, their count changes atomically, with or without the lock.
+  // Otherwise it needs the lock, since the last pin frees the frame.
+  static constexpr uint32_t kReferenced = 1U << 31;
 
   explicit FrameStore(Arena arena);
+  std::atomic_ref<uint32_t> pins(FrameId frame) const {
+    return std::atomic_ref(records_[frame].pins);
+  }
+  void note_first_reference(FrameId frame) REQUIRES(frames_lock) {
+    pins(frame).store(pins(frame).load(std::memory_order_relaxed) | kReferenced,
+                      std::memory_order_release);
+  }
+  // Adds to the count of pins, and gives the new one. Empty if the frame has no references.
+  std::optional<uint32_t> count_pins_unlocked(FrameId frame, int more);
   void note_peak() REQUIRES(frames_lock);
   void end_life(FrameId frame) REQUIRES(frames_lock);
   void free_if_unused(FrameId frame) REQUIRES(frames_lock);
@@ -127,7 +148,7 @@ class FrameStore : public FramesMutex {
   FramesCount<uint32_t> used_;
   FramesCount<uint32_t> reserved_;
   FramesCount<uint32_t> peak_;
-  FramesCount<uint64_t> frames_left_alone_;
+  std::atomic<uint64_t> frames_left_alone_ = 0;
 };
 
 inline Status out_of_frames() { return error(Code::kResourceExhausted, "no frame is free"); }
@@ -169,7 +190,7 @@ class Reservation {
   FramesCount<uint64_t> allocated_;
 };
 
-// Pins, which are dropped when this is destroyed. That takes frames_lock.
+// Pins, which are dropped when this is destroyed. That may take frames_lock.
 class Pins {
  public:
   explicit Pins(FrameStore& store) : store_(store) {}
@@ -181,6 +202,9 @@ class Pins {
   void add(FrameId frame) REQUIRES(frames_lock);
   // Several times faster than one by one.
   void add(std::span<const FrameId> frames) REQUIRES(frames_lock);
+  // Pins what `look_up` gives, which reads an entry of a page table. It takes frames_lock only if
+  // that entry changes meanwhile.
+  void add_mapped(absl::FunctionRef<FrameId()> look_up) EXCLUDES(frames_lock);
   // Allocates a frame that has only this pin, until somebody retains it. It is the one that is
   // `wanted`, if that is free.
   std::optional<FrameId> add_new(Reservation& reservation, std::optional<FrameId> wanted = {})

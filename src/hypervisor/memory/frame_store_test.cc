@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
+#include <utility>
 
 namespace caravan {
 namespace {
@@ -54,6 +56,59 @@ TEST_F(FrameStoreTest, APinKeepsAFrameFromBeingTakenOverOrFreed) {
   EXPECT_EQ(store->used(), 1U);
   pins.drop(1);
   EXPECT_EQ(store->used(), 0U);
+}
+
+TEST_F(FrameStoreTest, APinThatTakesNoLockFollowsAnEntryThatChangesMeanwhile) {
+  // By the time of the pin, the frame that was looked up is free, or is another page's.
+  for (const bool reused : {false, true}) {
+    const FrameId old = allocate();
+    const FrameId fresh = allocate();
+    FrameId entry = old;
+    Pins pins(*store);
+    pins.add_mapped([&] {
+      if (std::exchange(entry, fresh) == fresh) return fresh;
+      store->release(old);
+      if (reused) CHECK(allocate() == old);
+      return old;
+    });
+    ASSERT_EQ(pins.size(), 1U);
+    EXPECT_EQ(pins[0], fresh);
+    EXPECT_FALSE(store->pinned(old));
+    EXPECT_EQ(store->used(), reused ? 2U : 1U);
+
+    store->release(fresh);
+    if (reused) store->release(old);
+    EXPECT_EQ(store->used(), 1U);
+    pins.drop(1);
+    EXPECT_EQ(store->used(), 0U);
+  }
+}
+
+TEST_F(FrameStoreTest, ThreadsPinAPageWhileItsFrameIsReplacedAgainAndAgain) {
+  constexpr int kReaders = 3;
+  constexpr int kTurns = 20'000;
+  std::atomic<FrameId> entry = allocate();
+  std::vector<std::jthread> readers;
+  while (readers.size() < kReaders) {
+    readers.emplace_back([&] {
+      for (int turn = 0; turn < kTurns; ++turn) {
+        Pins pins(*store);
+        pins.add_mapped([&] { return entry.load(); });
+        const FrameIdentity pinned = store->identity(pins[0]);
+        const FramesLocked locked(*store);
+        ASSERT_TRUE(store->in_use(pinned.frame) && store->current(pinned));
+      }
+    });
+  }
+  Reservation unreserved(*store);
+  for (int turn = 0; turn < kTurns; ++turn) {
+    const FramesLocked locked(*store);
+    store->release(entry.exchange(unreserved.allocate().value()));
+  }
+  readers.clear();
+  EXPECT_EQ(store->used(), 1U);
+  EXPECT_EQ(store->free_list().size(), kCapacity - 1);
+  EXPECT_TRUE(store->take_over(entry));
 }
 
 TEST_F(FrameStoreTest, MemoryGoesBackOnceItHasLainFreeForAWholeAge) {

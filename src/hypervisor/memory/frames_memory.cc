@@ -65,7 +65,7 @@ FramesFile kind_of_frames_file(int file) {
 
 HugeFaults::HugeFaults(const SharedFile& frames) {
   if (kind_of_frames_file(frames.fd()) != FramesFile::kTmpfs) return;
-  while (mappings_.size() < 2) {
+  while (mappings_.size() < 4) {
     Result<SharedFile> again = SharedFile::map(Fd(::fcntl(frames.fd(), F_DUPFD_CLOEXEC, 0)));
     if (!again.ok() || ::madvise(again->at(0), again->size(), MADV_NOHUGEPAGE) != 0) {
       mappings_.clear();
@@ -76,11 +76,12 @@ HugeFaults::HugeFaults(const SharedFile& frames) {
 }
 
 // MADV_POPULATE_READ would keep every other thread's advice waiting while the page is cleared.
-void HugeFaults::touch(uint32_t block) const {
-  std::byte* const start = mappings_[block % mappings_.size()].at(block * kHugePageBytes);
-  ::madvise(start, kHugePageBytes, MADV_HUGEPAGE);
-  [[maybe_unused]] const std::byte first = *static_cast<const volatile std::byte*>(start);
-  ::madvise(start, kHugePageBytes, MADV_NOHUGEPAGE);
+void HugeFaults::advise(uint32_t first_block, uint32_t blocks,
+                        absl::FunctionRef<void(const volatile std::byte*)> work) const {
+  std::byte* const start = mappings_[calls_++ % mappings_.size()].at(first_block * kHugePageBytes);
+  ::madvise(start, blocks * kHugePageBytes, MADV_HUGEPAGE);
+  work(start);
+  ::madvise(start, blocks * kHugePageBytes, MADV_NOHUGEPAGE);
 }
 
 }  // namespace caravan

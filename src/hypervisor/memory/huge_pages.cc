@@ -17,45 +17,49 @@ HugePages::HugePages(FrameStore& store, Environment& environment)
     : store_(store),
       environment_(environment),
       faults_(store.arena().frames_file()),
-      followed_((store.capacity() + 1) / kBlockFrames),
-      wanted_(followed_),
-      prepared_(followed_) {}
+      pages_((store.capacity() + 1) / kBlockFrames),
+      followed_(pages_.size()),
+      asked_(pages_.size()),
+      wanted_(pages_.size()) {}
 
 void HugePages::set_rate(double bytes_per_s) {
   const MutexLock lock(mutex_);
   bytes_per_s_ = bytes_per_s;
 }
 
-void HugePages::before_filling(std::span<const FrameId> frames) {
+bool HugePages::before_filling(std::span<const FrameId> frames) {
   // Only a fast link has so many in a message. A slow one's single stream had better not wait.
   constexpr ptrdiff_t kMuch = 40;
   // A message that runs on into the next block is followed by others that fill it.
   const bool dense =
       std::ssize(frames) >= kMuch && raw(frames.back()) - raw(frames.front()) < 2 * frames.size();
-  MutexLock lock(mutex_);
-  for (auto next = frames.begin(); supported_ && next != frames.end();) {
+  bool all_huge = !frames.empty();
+  for (auto next = frames.begin(); next != frames.end();) {
     const auto first = next;
     const uint32_t block = raw(*first) / kBlockFrames;
     next = std::find_if(first, frames.end(),
                         [&](FrameId frame) { return raw(frame) / kBlockFrames != block; });
-    if (*first == kZeroFrame || block >= followed_.size()) continue;
-    if (followed_.insert(block)) follow(block);
-    if (dense || next - first >= kMuch) prepare(block, lock);
-    lock.unlock();
-    { const MutexLock wait(turn_at(block)); }
-    lock.lock();
+    if (*first == kZeroFrame) continue;
+    if (!supported_ || block >= pages_.size()) return false;
+    if (!followed_[block] && !followed_[block].exchange(true)) follow(block);
+    if (pages_[block] == Page::kUntried && (dense || next - first >= kMuch))
+      prepare(block, block + 1);
+    if (pages_[block] == Page::kUntried) const MutexLock wait(turn_at(block));
+    all_huge &= pages_[block] == Page::kHuge;
   }
+  return all_huge;
 }
 
-// A page that was cleared only just before is still in the cache when it is filled. But one takes
-// from 0.1 to 5 ms, so the slower they come, the more are under way.
+// Guests' tables are built side by side, so their frames are interleaved, and the first of them to
+// be filled runs through the arena several times as fast as its bytes come.
 void HugePages::follow(uint32_t block) {
-  constexpr double kMargin = 8;
+  constexpr Duration kAhead = 500ms;
+  const MutexLock lock(mutex_);
   const auto lookahead = static_cast<uint32_t>(
-      std::clamp(bytes_per_s_ * kMargin * to_seconds(page_time_) / kHugePageBytes, 8.0, 2048.0));
-  if (!prepared_.contains(block)) cursor_ = block;  // The filling is here now.
+      std::clamp(bytes_per_s_ * to_seconds(kAhead) / kHugePageBytes, 8.0, 2048.0));
+  if (pages_[block] == Page::kUntried) cursor_ = block;  // The filling is here now.
   for (uint32_t next = block + 1; next <= block + lookahead && next < wanted_.size(); ++next) {
-    if (!prepared_.contains(next)) wanted_.insert(next);
+    if (!std::exchange(asked_[next], true)) wanted_.insert(next);
   }
 }
 
@@ -65,54 +69,74 @@ bool HugePages::has_work() const {
 }
 
 void HugePages::prepare_some() {
-  constexpr int kMostBlocks = 8;
+  constexpr uint32_t kMostBlocks = 8;
   MutexLock lock(mutex_);
-  for (int done = 0; done < kMostBlocks && supported_ && !wanted_.empty(); ++done)
-    prepare(*wanted_.take(cursor_), lock);
-}
-
-void HugePages::prepare(uint32_t block, std::unique_lock<std::mutex>& lock) {
-  if (!prepared_.insert(block)) return;
-  wanted_.erase(block);
+  const std::optional<uint32_t> first = wanted_.take(cursor_);
+  if (!first) return;
+  uint32_t end = *first + 1;
+  while (end - *first < kMostBlocks && end < wanted_.size() && wanted_.erase(end)) ++end;
   lock.unlock();
-  const uint32_t first = block * kBlockFrames;
-  const std::optional<uint32_t> present = frames_present(block);
-  bool supported = true;
-  const Instant began = environment_.now();
-  if (present) {
-    environment_.preemptible([&] {
-      const MutexLock turn(turn_at(block));
-      supported = make_huge(block, /*untouched=*/*present == 0);
-    });
-    // Any that were freed meanwhile may have been given back, and now have memory again.
-    const FramesLocked locked(store_);
-    store_.free_list().assume_warm(first, first + kBlockFrames);
-  }
-  lock.lock();
-  supported_ &= supported;
-  if (present) page_time_ += (environment_.now() - began - page_time_) / 16;
-  if (!present) prepared_.erase(block);  // Its frames may have yet to be taken.
+  prepare(*first, end);
 }
 
-bool HugePages::make_huge(uint32_t block, bool untouched) const {
-  constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1.
-  if (faults_.work() && untouched) {
-    faults_.touch(block);
-    return true;
+void HugePages::prepare(uint32_t first_block, uint32_t end_block) {
+  uint32_t untouched = first_block;  // From here up to `block`.
+  for (uint32_t block = first_block; block < end_block && supported_; ++block) {
+    const bool tried = pages_[block] != Page::kUntried;
+    const std::optional<uint32_t> present = tried ? std::nullopt : frames_present(block);
+    if (present == 0 && faults_.work()) continue;
+    prepare_run(std::exchange(untouched, block + 1), block, /*by_faults=*/true);
+    if (present) {
+      prepare_run(block, block + 1, /*by_faults=*/false);
+    } else if (!tried) {  // Its frames may have yet to be taken.
+      const MutexLock lock(mutex_);
+      asked_[block] = false;
+    }
   }
+  if (supported_) prepare_run(untouched, end_block, /*by_faults=*/true);
+}
+
+void HugePages::prepare_run(uint32_t first_block, uint32_t end_block, bool by_faults) {
+  if (first_block == end_block) return;
+  // MADV_POPULATE_READ would keep every other thread's advice waiting while a page is cleared.
+  const auto each_block = [&](const volatile std::byte* advised) {
+    for (uint32_t block = first_block; block < end_block; ++block) {
+      const MutexLock turn(turn_at(block));
+      if (pages_[block] != Page::kUntried) continue;
+      if (by_faults) {
+        [[maybe_unused]] const std::byte first = advised[(block - first_block) * kHugePageBytes];
+      }
+      pages_[block] = by_faults ? Page::kHuge : collapse(block);
+    }
+  };
+  environment_.preemptible([&] {
+    by_faults ? faults_.advise(first_block, end_block - first_block, each_block)
+              : each_block(nullptr);
+  });
+  // Any that were freed meanwhile may have been given back, and now have memory again.
+  const FramesLocked locked(store_);
+  store_.free_list().assume_warm(first_block * kBlockFrames, end_block * kBlockFrames);
+}
+
+HugePages::Page HugePages::collapse(uint32_t block) {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1.
   std::byte* const start = store_.arena().write(FrameId{block * kBlockFrames}).data();
   // It passes over a block that has no page at all.
   ::madvise(start, kPageBytes, MADV_POPULATE_READ);
-  return ::madvise(start, kHugePageBytes, kCollapse) == 0 || errno != EINVAL || faults_.work();
+  if (::madvise(start, kHugePageBytes, kCollapse) == 0) return Page::kHuge;
+  if (errno == EINVAL && !faults_.work()) supported_ = false;
+  return Page::kSmall;
 }
 
 // A few of its frames may have been fetched early. Those are copied, and their users wait for that.
 std::optional<uint32_t> HugePages::frames_present(uint32_t block) const {
   uint32_t present = 0;
-  const FramesLocked locked(store_);
   for (uint32_t number = block * kBlockFrames; number < (block + 1) * kBlockFrames; ++number) {
     const FrameId frame{number};
-    if (!store_.in_use(frame)) return std::nullopt;
+    if (store_.references(frame) == 0) {
+      const FramesLocked locked(store_);
+      if (!store_.in_use(frame)) return std::nullopt;
+    }
     if (!store_.arena().absent(frame) && ++present > kBlockFrames / 2) return std::nullopt;
   }
   return present;

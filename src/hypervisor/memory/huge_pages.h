@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/bitmap.h"
 #include "base/environment.h"
@@ -28,19 +30,21 @@ class HugePages {
   // How fast frames are being filled.
   void set_rate(double bytes_per_s);
   // These frames are about to be filled, and so those after them soon will be. If they fill much of
-  // a block that nobody foresaw, it gets its huge page now.
-  void before_filling(std::span<const FrameId> frames);
+  // a block that nobody foresaw, it gets its huge page now. Gives whether they all have one.
+  bool before_filling(std::span<const FrameId> frames);
   bool has_work() const;
   void prepare_some();
 
  private:
-  void follow(uint32_t block) REQUIRES(mutex_);
-  // It releases the lock.
-  void prepare(uint32_t block, std::unique_lock<std::mutex>& lock) REQUIRES(mutex_);
+  enum class Page : uint8_t { kUntried, kHuge, kSmall };
+
+  void follow(uint32_t block);
+  // Once this returns each block has been tried, by this thread or by another, if it is worth that.
+  void prepare(uint32_t first_block, uint32_t end_block);
+  void prepare_run(uint32_t first_block, uint32_t end_block, bool by_faults);
   // How many of its frames are present. Empty if it is not worth a huge page.
   std::optional<uint32_t> frames_present(uint32_t block) const;
-  // False if the kernel, or the file that the arena is in, has no huge pages.
-  bool make_huge(uint32_t block, bool untouched) const;
+  Page collapse(uint32_t block);
   // Held while a block gets its huge page, which would fail if a frame were touched meanwhile.
   Mutex& turn_at(uint32_t block) { return turns_[block % turns_.size()]; }
 
@@ -48,15 +52,16 @@ class HugePages {
   Environment& environment_;
   const HugeFaults faults_;
   std::array<Mutex, 1024> turns_;
-  mutable Mutex mutex_;  // No other lock is taken while it is held.
+  // The kernel, or the file that the arena is in, may have no huge pages.
+  std::atomic<bool> supported_ = true;
   // By block, which is the frames of one huge page.
-  Bitmap followed_ GUARDED_BY(mutex_);
+  std::vector<std::atomic<Page>> pages_;  // Each changes with its turn.
+  std::vector<std::atomic<bool>> followed_;
+  mutable Mutex mutex_;                            // No other lock is taken while it is held.
+  std::vector<uint8_t> asked_ GUARDED_BY(mutex_);  // It is wanted, or has been.
   Bitmap wanted_ GUARDED_BY(mutex_);
-  Bitmap prepared_ GUARDED_BY(mutex_);
   uint32_t cursor_ GUARDED_BY(mutex_) = 0;
   double bytes_per_s_ GUARDED_BY(mutex_) = 0;
-  Duration page_time_ GUARDED_BY(mutex_){};  // How long a huge page has lately taken.
-  bool supported_ GUARDED_BY(mutex_) = true;
 };
 
 }  // namespace caravan

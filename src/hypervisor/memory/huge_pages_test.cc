@@ -104,6 +104,14 @@ TEST_F(HugePagesTest, ABlockThatNobodyForesawGetsItsHugePageOnlyIfMuchOfItIsFill
   EXPECT_LE(real_frames(), kBlock);
 }
 
+TEST_F(HugePagesTest, ARunOfBlocksPassesOverOneThatHasAFreeFrame) {
+  frames_.drop(1);
+  follow_and_prepare();
+  EXPECT_GT(real_frames(), 0U);
+  EXPECT_LE(real_frames(), 2 * kBlock);
+  EXPECT_FALSE(huge_pages_.before_filling(frames_.frames().last(64)));
+}
+
 TEST_F(HugePagesTest, PartOfAHugePageCanBeGivenBack) {
   follow_and_prepare();
   frames_.drop(2 * kBlock + kBlock / 2);

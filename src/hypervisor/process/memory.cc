@@ -62,13 +62,15 @@ void ArenaMemory::harvest(absl::FunctionRef<void(PageNumber)> visit) {
   region_.dirty_log().harvest(visit);
 }
 
+void ArenaMemory::pin(std::span<const PageNumber> pages, Pins& pins) const {
+  pins.reserve(pages.size());
+  for (const PageNumber page : pages) store_.prefetch(space_.at(page).frame);
+  for (const PageNumber page : pages) pins.add_mapped([&] { return space_.at(page).frame; });
+}
+
 std::unique_ptr<PageReader> ArenaMemory::read(std::span<const PageNumber> pages) const {
   auto reader = std::make_unique<Reader>(store_);
-  reader->pins().reserve(pages.size());
-  for_each(pages, [&](PageNumber page) REQUIRES(frames_lock) {
-    reader->pins().add(space_.at(page).frame);
-    return true;
-  });
+  pin(pages, reader->pins());
   return reader;
 }
 
@@ -114,6 +116,13 @@ Result<std::unique_ptr<PageWriter>> ArenaMemory::install(std::span<const PageNum
     return frame.has_value();
   };
   if (!for_each(pages, claim)) return out_of_frames();
+  return writer;
+}
+
+Result<std::unique_ptr<PageWriter>> ArenaMemory::install_first(std::span<const PageNumber> pages,
+                                                               Reservation&) {
+  auto writer = std::make_unique<Writer>(store_);
+  pin(pages, writer->pins());
   return writer;
 }
 

@@ -38,6 +38,8 @@ class ArenaMemory : public GuestMemory {
                  Reservation& reservation) override;
   Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
                                               Reservation& reservation) override;
+  Result<std::unique_ptr<PageWriter>> install_first(std::span<const PageNumber> pages,
+                                                    Reservation& reservation) override;
   bool adopt(PageNumber page, FrameId frame) override REQUIRES(frames_lock) {
     space_.map(page, {frame});
     return true;
@@ -78,6 +80,8 @@ class ArenaMemory : public GuestMemory {
   AddressSpace space_;
 
  private:
+  void pin(std::span<const PageNumber> pages, Pins& pins) const;
+
   const uint32_t pages_;
 };
 

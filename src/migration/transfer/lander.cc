@@ -16,13 +16,15 @@ Landed Lander::land(const wire::Frames& frames, const Payload& payload) {
   } else if (!news_.failure) {
     news_.failure.emplace(landed.code(), message_of(landed));
   }
-  if (!urgent && now - told_at_ < kNewsInterval) return Landed::kQuietly;
+  if (!urgent && (telling_ || now - told_at_ < kNewsInterval)) return Landed::kQuietly;
   told_at_ = now;
+  telling_ = true;
   return Landed::kWithNews;
 }
 
 Lander::News Lander::take_news() {
   const MutexLock lock(mutex_);
+  telling_ = false;
   return std::exchange(news_, {});
 }
 

@@ -42,6 +42,7 @@ class Lander {
 
   Mutex mutex_;  // No other lock is taken while it is held.
   News news_ GUARDED_BY(mutex_);
+  bool telling_ GUARDED_BY(mutex_) = false;  // A stream waits for the lock. The others go on.
   Instant told_at_ GUARDED_BY(mutex_){};
 };
 

@@ -149,9 +149,20 @@ uint32_t Receiver::count_breaks() {
 Result<bool> Receiver::place_some() {
   const FramesLocked locked(store_);
   std::optional<uint32_t> share = 0;
+  if (!layout_) {  // Any frames will do, and runs are several times quicker to take.
+    std::vector<FrameId> run(std::min(to_place_.count(), kSliceEntries));
+    if (!reservation_.allocate_absent(run)) return out_of_frames();
+    for (const FrameId frame : run) {
+      pins_.add(frame);
+      store_.release(frame);
+      share = to_place_.take(*share);
+      shares_[ShareId{*share}] = store_.identity(frame);
+    }
+    return !to_place_.empty();
+  }
   for (uint32_t placed = 0; placed < kSliceEntries && (share = to_place_.take(*share)); ++placed) {
     const std::optional<FrameId> frame =
-        pins_.add_new(reservation_, layout_ ? layout_->frame_for(ShareId{*share}) : std::nullopt);
+        pins_.add_new(reservation_, layout_->frame_for(ShareId{*share}));
     if (!frame) return out_of_frames();
     store_.arena().set_absent(*frame, true);
     shares_[ShareId{*share}] = store_.identity(*frame);
@@ -163,7 +174,7 @@ void Receiver::prefault_tables(GuestIndex guest) {
   Guest& state = state_of(guest);
   host_.environment().unlocked([&, &memory = group_[guest]->memory()] {
     memory.warm_up();
-    MutexLock lock(state.mutex);
+    ExclusiveLock lock(state.mutex);
     const std::span stamps = state.stamps.slots().first(memory.pages());
     lock.unlock();
     prefault(stamps);
@@ -181,13 +192,19 @@ Status Receiver::install(const wire::Map& map) {
   const uint32_t count = std::min(kSliceEntries, memory.pages() - first);
 
   Guest& state = state_of(guest);
-  const MutexLock lock(state.mutex);
+  const ExclusiveLock lock(state.mutex);
   if (state.mapped_slices.contains(first / kSliceEntries)) return out_of_place();
   ASSIGN_OR_RETURN(const std::vector<FrameId> frames, decode(map, count));
   state.mapped_slices.insert(first / kSliceEntries);
   // The shares stay pinned until every slice is mapped, or every guest is finished.
   if (state.finished) return ok();
   RETURN_IF_ERROR(memory.lay_out(PageNumber{first}, frames, reservation_));
+  for (uint32_t at = 0; at < count; at += 64) {
+    uint64_t bits = 0;
+    for (uint32_t i = std::min(count - at, 64U); i-- > 0;)
+      bits = bits << 1 | (frames[at + i] == kPrivatePage ? 1 : 0);
+    state.laid_out[(first + at) / 64] = bits;
+  }
   pages_to_map_ -= count;
   return ok();
 }
@@ -220,6 +237,12 @@ bool Receiver::Guest::supersedes(PageNumber page, uint32_t stamp) {
   stamps[page] = stamp;
   undone.erase(page);
   return true;
+}
+
+bool Receiver::Guest::is_first_word(PageNumber page, uint32_t stamp) const {
+  uint32_t none = 0;
+  return stamp != none && !finished && (laid_out[raw(page) / 64] >> raw(page) % 64 & 1) != 0 &&
+         std::atomic_ref(stamps.slots()[raw(page)]).compare_exchange_strong(none, stamp);
 }
 
 std::vector<uint32_t> Receiver::Guest::stamps_of(std::span<const PageNumber> pages) const {
@@ -255,7 +278,7 @@ Status Receiver::forget(const wire::Stale& stale) {
   for (const wire::Pages& list : stale.pages()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
     Guest& state = state_of(guest);
-    const MutexLock lock(state.mutex);
+    const ExclusiveLock lock(state.mutex);
     RETURN_IF_ERROR(state.failure);
     if (state.sealed) return protocol_error("a page went stale after its handover");
     const std::vector<PageNumber> listed = to_pages(list.pages());
@@ -274,19 +297,43 @@ Status Receiver::forget(const wire::Stale& stale) {
 Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                        std::vector<Landing>& landings) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
-  GuestMemory& memory = group_[guest]->memory();
   const std::vector<PageNumber> pages = to_pages(list.pages());
+  ASSIGN_OR_RETURN(const size_t done, claim_first(guest, pages, stamp, bytes, landings));
+  if (done == pages.size()) return ok();
+  return claim_again(guest, std::span(pages).subspan(done), stamp, bytes.subspan(done * kPageBytes),
+                     landings);
+}
+
+// Whatever else is said of these pages waits for the lock, and then finds their frames pinned.
+Result<size_t> Receiver::claim_first(GuestIndex guest, std::span<const PageNumber> pages,
+                                     uint32_t stamp, std::span<const std::byte> bytes,
+                                     std::vector<Landing>& landings) {
+  GuestMemory& memory = group_[guest]->memory();
   Guest& state = state_of(guest);
-  const MutexLock lock(state.mutex);
+  const SharedLock lock(state.mutex);
   if (uint64_t{state.mapped_slices.count()} * kSliceEntries < memory.pages())
     return protocol_error("pages came before their table");
+  size_t count = 0;
+  while (count < pages.size() && state.is_first_word(pages[count], stamp)) ++count;
+  if (count == 0) return count;
+  ASSIGN_OR_RETURN(std::unique_ptr<PageWriter> writer,
+                   memory.install_first(pages.first(count), reservation_));
+  landings.push_back({std::move(writer), bytes.first(count * kPageBytes)});
+  return count;
+}
+
+Status Receiver::claim_again(GuestIndex guest, std::span<const PageNumber> pages, uint32_t stamp,
+                             std::span<const std::byte> bytes, std::vector<Landing>& landings) {
+  GuestMemory& memory = group_[guest]->memory();
+  Guest& state = state_of(guest);
+  const ExclusiveLock lock(state.mutex);
   const std::vector<uint32_t> earlier = state.stamps_of(pages);
   // A page that is old news ends a run.
   for (size_t first = 0, end = 0; first < pages.size(); first = ++end) {
     while (end < pages.size() && state.supersedes(pages[end], stamp)) ++end;
     const std::span run = std::span(pages).subspan(first, end - first);
     if (run.empty()) continue;
-    std::optional<MutexLock> presence;
+    std::optional<ExclusiveLock> presence;
     if (state.sealed) presence.emplace(presence_);
     if (state.sealed &&
         std::ranges::any_of(run, [&](PageNumber page) { return memory.present(page); }))
@@ -311,10 +358,10 @@ Status Receiver::share_again(const wire::Frames::Undone& undone, uint32_t stamp,
   const std::array page{PageNumber{undone.page()}};
   const ShareId share{undone.share()};
   Guest& state = state_of(guest);
-  const MutexLock lock(state.mutex);
+  const ExclusiveLock lock(state.mutex);
   const std::vector<uint32_t> earlier = state.stamps_of(page);
   if (!state.supersedes(page[0], stamp)) return ok();
-  const MutexLock presence(presence_);
+  const ExclusiveLock presence(presence_);
   if (state.sealed && memory.present(page[0]))
     return protocol_error("a page was sent again after its handover");
 
@@ -393,17 +440,22 @@ Status Receiver::land_whole(const wire::Frames& frames, const Payload& payload,
     }
   }
 
-  if (huge_pages != nullptr) {
-    huge_pages->before_filling(shares.frames());
-    for (const Landing& landing : landings)
-      huge_pages->before_filling(landing.writer->arena_frames());
-  }
+  const auto are_huge = [&](std::span<const FrameId> frames) {
+    return huge_pages != nullptr && huge_pages->before_filling(frames);
+  };
+  const bool huge_shares = are_huge(shares.frames());
+  for (Landing& landing : landings) landing.huge = are_huge(landing.writer->arena_frames());
   host_.environment().preemptible([&] {
-    store_.arena().copy_in(shares.frames(), payload.bytes());
-    for (const Landing& landing : landings) landing.writer->fill(landing.bytes);
+    const Arena& arena = store_.arena();
+    huge_shares ? arena.stream_in(shares.frames(), payload.bytes())
+                : arena.copy_in(shares.frames(), payload.bytes());
+    for (const Landing& landing : landings) {
+      landing.huge ? arena.stream_in(landing.writer->arena_frames(), landing.bytes)
+                   : landing.writer->fill(landing.bytes);
+    }
   });
 
-  const MutexLock presence(presence_);
+  const SharedLock presence(presence_);
   for (const FrameId frame : shares.frames()) {
     if (frame != kZeroFrame) store_.arena().set_absent(frame, false);
   }
@@ -413,14 +465,14 @@ Status Receiver::land_whole(const wire::Frames& frames, const Payload& payload,
 
 void Receiver::seal(GuestIndex guest) {
   Guest& state = state_of(guest);
-  const MutexLock lock(state.mutex);
+  const ExclusiveLock lock(state.mutex);
   while (state.unprotected_below > 0) protect_slice(guest);
   state.sealed = true;
 }
 
 void Receiver::unseal(GuestIndex guest) {
   Guest& state = state_of(guest);
-  const MutexLock lock(state.mutex);
+  const ExclusiveLock lock(state.mutex);
   state.sealed = false;
   state.replaced.drop(state.replaced.size());
   state.unprotected_below = group_[guest]->memory().pages();
@@ -442,7 +494,7 @@ void Receiver::protect_slice(GuestIndex guest) {
 
 void Receiver::finish(GuestIndex guest) {
   Guest& state = state_of(guest);
-  const MutexLock lock(state.mutex);
+  const ExclusiveLock lock(state.mutex);
   state.finished = true;
   state.replaced.drop(state.replaced.size());
   state.unprotected_below = 0;
@@ -450,7 +502,7 @@ void Receiver::finish(GuestIndex guest) {
 
 void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page) {
   Guest& state = state_of(guest);
-  const MutexLock lock(state.mutex);
+  const ExclusiveLock lock(state.mutex);
   if (state.finished) return;
   std::vector<PageNumber> pages;
   for (uint32_t page = first_page; page < end_page; ++page) {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/bitmap.h"
-#include "base/mutex.h"
+#include "base/shared_mutex.h"
 #include "base/sparse_array.h"
 #include "hypervisor/hypervisor.h"
 #include "hypervisor/memory/huge_pages.h"
@@ -92,17 +92,24 @@ class Receiver {
  private:
   struct Guest {
     Guest(uint32_t pages, FrameStore& store)
-        : stamps(pages), mapped_slices(pages / kSliceEntries + 1), replaced(store) {}
+        : stamps(pages),
+          laid_out(pages / 64 + 1),
+          mapped_slices(pages / kSliceEntries + 1),
+          replaced(store) {}
     // Whether this is the newest word on the page, which it then records.
     bool supersedes(PageNumber page, uint32_t stamp) REQUIRES(mutex);
+    // The same for a page that has only been laid out, which needs no more than a shared lock.
+    bool is_first_word(PageNumber page, uint32_t stamp) const ABSL_SHARED_LOCKS_REQUIRED(mutex);
     // For a message that is to be tried again.
     std::vector<uint32_t> stamps_of(std::span<const PageNumber> pages) const REQUIRES(mutex);
     Status put_back(std::span<const PageNumber> pages, std::span<const uint32_t> earlier)
         REQUIRES(mutex);
 
-    Mutex mutex;
+    // Nearly all of a copy is pages' first bytes, and the streams land those side by side.
+    SharedMutex mutex;
     // Of the newest word on each page. 0 is the Map.
     SparseArray<PageNumber, uint32_t> stamps GUARDED_BY(mutex);
+    std::vector<uint64_t> laid_out GUARDED_BY(mutex);  // A bit for each that its Map made private.
     Bitmap mapped_slices GUARDED_BY(mutex);
     std::set<PageNumber> undone GUARDED_BY(mutex);  // By their newest word they share a frame.
     // The absent frames that those had while the guest ran. It may just have looked one up, and
@@ -120,6 +127,7 @@ class Receiver {
   struct Landing {
     std::unique_ptr<PageWriter> writer;
     std::span<const std::byte> bytes;
+    bool huge = false;  // Its frames are in huge pages.
   };
 
   Status land_whole(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages);
@@ -134,6 +142,11 @@ class Receiver {
   void protect_slice(GuestIndex guest);
   Status claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                std::vector<Landing>& landings);
+  // Claims the pages up to the first that there has been word of, and gives their number.
+  Result<size_t> claim_first(GuestIndex guest, std::span<const PageNumber> pages, uint32_t stamp,
+                             std::span<const std::byte> bytes, std::vector<Landing>& landings);
+  Status claim_again(GuestIndex guest, std::span<const PageNumber> pages, uint32_t stamp,
+                     std::span<const std::byte> bytes, std::vector<Landing>& landings);
   Status share_again(const wire::Frames::Undone& undone, uint32_t stamp,
                      std::span<const std::byte> bytes);
   // The frame that its bytes belong in, or the zero frame if they are old news.
@@ -153,8 +166,9 @@ class Receiver {
   std::optional<ShareLayout> layout_;  // If the order of the frames matters.
   Pins pins_{store_};
   Bases bases_{store_};
-  // Held to make pages present, and from finding a running guest's page absent to replacing it.
-  Mutex presence_;
+  // Shared to make pages present. Held alone from finding a running guest's page absent to
+  // replacing it.
+  SharedMutex presence_;
   std::deque<Guest> guests_;
   std::atomic<uint64_t> pages_to_map_ = 0;
   std::atomic<uint64_t> shares_resent_ = 0;

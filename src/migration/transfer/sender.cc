@@ -16,7 +16,7 @@ Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
 bool Sender::may_survey() const {
   // More would only wait for frames_lock. Guests that are walked side by side take their shares'
   // numbers by turns, and each turn would cost a guest that the kernel maps another mapping.
-  constexpr uint32_t kMostAtOnce = 4;
+  constexpr uint32_t kMostAtOnce = 12;
   return surveys_begun_ < group_.size() &&
          surveying_ <
              (group_[GuestIndex{surveys_begun_}]->memory().mapped_by_kernel() ? 1 : kMostAtOnce);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/random.h"
 #include "migration/transfer/map_codec.h"
 
 namespace caravan {
@@ -11,7 +12,13 @@ Survey Survey::of(GuestIndex guest, const GuestMemory& memory, ShareMap* shares)
   Survey survey;
   survey.backlog.grow_to(memory.pages(), memory.pages());
   std::array<ShareId, kEntriesPerHold> buffer{};
-  for (uint32_t next = 0; next < memory.pages();) {
+  const uint32_t slices = (memory.pages() - 1) / kSliceEntries + 1;
+  survey.maps.resize(slices);
+  // Guests that are walked side by side begin apart, or all would queue to enter the same shares.
+  const uint64_t start = memory.mapped_by_kernel() ? 0 : to_range(mix(raw(guest)), slices);
+  for (uint32_t done = 0; done < slices; ++done) {
+    const uint32_t slice = (start + done) % slices;
+    uint32_t next = slice * kSliceEntries;
     wire::Map map;
     map.set_guest(raw(guest));
     map.set_first_page(next);
@@ -34,7 +41,7 @@ Survey Survey::of(GuestIndex guest, const GuestMemory& memory, ShareMap* shares)
       }
     }
     writer.finish();
-    survey.maps.push_back(map.SerializeAsString());
+    survey.maps[slice] = map.SerializeAsString();
   }
   return survey;
 }

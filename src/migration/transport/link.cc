@@ -120,6 +120,7 @@ Status Link::receive(const Pump& pump) {
   if (pump.lane == Lane::kBulk) {
     // The source dials, so what comes in on a stream that was dialled is on the way back.
     const bool yields = stream.role() == Stream::Role::kDialled;
+    stream.read_in_bulk();
     stream.on_progress([limiter = WindowLimiter(stream.fd(), gauge_, yields)]() mutable {
       limiter.tend(Clock::now());
     });

@@ -140,6 +140,16 @@ Result<std::optional<Duration>> Stream::await_arrival() {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
+// TLS by itself makes a system call for each record. The buffer would wait until it had all that it
+// is asked for, so TLS must ask for no more than it needs.
+void Stream::read_in_bulk() {
+  if (session_ == nullptr) return;
+  BIO* const buffer = BIO_new(BIO_f_buffer());
+  BIO_set_read_buffer_size(buffer, kTlsBufferBytes);
+  SSL_set_read_ahead(session_, 0);
+  SSL_set0_rbio(session_, BIO_push(buffer, BIO_new_socket(fd(), BIO_NOCLOSE)));
+}
+
 void Stream::on_bytes(std::function<void()> callback) {
   on_bytes_ = std::move(callback);
   BIO* const socket = session_ != nullptr ? SSL_get_rbio(session_) : BIO_next(chain_.get());

@@ -50,6 +50,8 @@ class Stream {
   // since the epoch of the wall clock. That is not known for the first few, nor for one that was
   // read together with an earlier one.
   Result<std::optional<Duration>> await_arrival();
+  // For a stream of large messages, on which nobody calls `await_arrival` or `on_bytes`.
+  void read_in_bulk();
   // `callback` is called whenever some bytes have been read, also in the middle of a message.
   void on_progress(std::function<void()> callback) { on_progress_ = std::move(callback); }
   // Likewise, but for bytes from the socket, of which TLS may need many before it gives any.

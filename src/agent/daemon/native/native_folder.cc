@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <deque>
 #include <utility>
 
 #include "base/file.h"
@@ -99,6 +100,19 @@ std::vector<std::string> NativeFolder::hung() const {
 Status NativeFolder::write_and_sync(const fs::path& path, uint64_t size,
                                     std::span<const Extent> extents, Call& call) {
   ASSIGN_OR_RETURN(const Fd file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
+  // The disk is given each slice at once, and only so many are under way, so that no call is long.
+  constexpr size_t kSlicesUnderWay = 8;
+  std::deque<uint64_t> slice_ends;
+  const auto await_slices = [&](size_t left) {
+    for (; slice_ends.size() > left; slice_ends.pop_front()) {
+      call.next_step(kSliceBytes);
+      if (::sync_file_range(file.get(), 0, static_cast<off_t>(slice_ends.front()),
+                            SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE |
+                                SYNC_FILE_RANGE_WAIT_AFTER) != 0)
+        return false;
+    }
+    return true;
+  };
   uint64_t unsynced = 0;
   for (auto [offset, bytes] : extents) {
     while (!bytes.empty()) {
@@ -111,9 +125,13 @@ Status NativeFolder::write_and_sync(const fs::path& path, uint64_t size,
       unsynced += count;
       if (unsynced < kSliceBytes) continue;
       call.next_step(std::exchange(unsynced, 0));
-      if (::fdatasync(file.get()) != 0) return os_error("cannot write {}", path.string());
+      slice_ends.push_back(offset);
+      if (::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0 ||
+          !await_slices(kSlicesUnderWay))
+        return os_error("cannot write {}", path.string());
     }
   }
+  if (!await_slices(0)) return os_error("cannot write {}", path.string());
   call.next_step(unsynced);
   if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0 || ::fsync(file.get()) != 0)
     return os_error("cannot write {}", path.string());
@@ -175,7 +193,9 @@ Status NativeFolder::uncache(const std::string& file) {
   const Call call(*this, file);
   const fs::path path = path_ / file;
   ASSIGN_OR_RETURN(const Fd cached, open_file(path, O_RDONLY | O_NONBLOCK));
-  if (::sync_file_range(cached.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0)
+  if (::sync_file_range(
+          cached.get(), 0, 0,
+          SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0)
     return os_error("cannot sync {}", path.string());
   errno = ::posix_fadvise(cached.get(), 0, 0, POSIX_FADV_DONTNEED);
   return errno == 0 ? ok() : os_error("cannot read {} from its disk", path.string());

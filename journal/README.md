@@ -103,6 +103,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [crowd.md](crowd.md) | What each guest of a crowd costs |
 | [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
 | [streams.md](streams.md) | Streams without the host's lock |
+| [streams-without-locks.md](streams-without-locks.md) | Pins and first landings without a lock, huge pages in runs, and why streams own no blocks |
 | [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
 | [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |

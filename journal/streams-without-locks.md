@@ -16,6 +16,7 @@ None was held for long. But with more threads than cores a holder loses its proc
   The old code also had a race: a second stream could touch a block that the first was about to make huge, which left all of it in small pages.
 - **Frames in huge pages are filled by stores that pass the cache,** with no call to populate them.
 - **One stream at a time takes news to the host's lock.** Before, another joined the line every millisecond.
+- **Differences are looked for in one message of 16,** once 64 in a row have had none. Each look takes `frames_lock`, which cost the streams 0.8 to 3.4 s.
 - TLS reads 264 KiB from the socket at once, and not a record. A copy or a hash asks for all of the next page, and not only its start.
 
 We thought of reading frames without pins, and checking their generations afterwards. But to read a frame that has been freed meanwhile gives it memory again.
@@ -38,7 +39,7 @@ Runs in which the machine's own host took more than a core away are marked, and 
 | Messages of 32 pages | 3.42 | 1.89 + 1.69 | |
 | All streams and full messages from the start | 3.05 | 1.92 + 1.63 | It starts 0.03 s sooner. |
 | Each stream owns 512 frames, and makes their huge page itself | 6.40 (6.9 stolen) | 2.12 + 1.87 | See below. |
-| **Second step:** huge pages in runs and far ahead, one bearer of news | **2.87** | 1.78 + 1.68 | Streams spent 1.1 s on huge pages, against 4.5 to 7.5. |
+| **Second step:** huge pages in runs and far ahead, one bearer of news, fewer looks for differences | **2.87** | 1.78 + 1.68 | Streams spent 1.1 s on huge pages, against 4.5 to 7.5. |
 | Both ends of a stream kept to one pair of cores; to different pairs | 2.85; 2.99 | 1.83 + 1.66; 1.91 + 1.67 | Not taken. |
 | Streams at a lower priority, with large buffers and no limiter | 2.96 | 1.87 + 1.62 | Not taken. |
 

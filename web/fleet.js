@@ -5,9 +5,10 @@ import { found, searchBox } from "./filter.js";
 import { byName, bytes, count, duration, frames, labelsOf } from "./format.js";
 import { number, percent, sum } from "./format.js";
 import { migrationTable } from "./history.js";
+import { hurries, hurryNotices } from "./hurry.js";
 import { isRunning, progressBar, shownState } from "./migration.js";
 import { bar, card, heading, hostHref, legend, memoryUses, migrationHref } from "./parts.js";
-import { pill, stats } from "./parts.js";
+import { hostLink, pill, stats, table } from "./parts.js";
 import { rollCard } from "./roll.js";
 
 const MOST_CARDS = 24; // More hosts than this become small tiles.
@@ -24,6 +25,7 @@ export function draw({ hosts, migrations, rolls, only_host }) {
     heading("Fleet", null, only_host && hint),
     summary(hosts, running),
     h("div", certificateNotice(hosts)),
+    h("div", hurryCard(hosts)),
     h("div", running.length > 0 && card("Under way", null, h("div.moves", running.map(move)))),
     h("div", rolls.map(rollCard)),
     hostsCard(hosts, running),
@@ -70,6 +72,14 @@ function certificateNotice(hosts) {
   const [first, ...more] = new Set(hosts.flatMap((host) => host.certificate_warnings));
   const others = more.length > 0 && ` (and ${count(more.length, "other")})`;
   return first && h("p.notice.due", "Warning: ", first, others);
+}
+
+function hurryCard(hosts) {
+  const rows = hosts
+    .filter((host) => hurries(host).length > 0)
+    .sort((a, b) => byName(a.name, b.name))
+    .map((host) => [hostLink(host.name), host.labels.site, hurries(host).join(" · ")]);
+  return rows.length > 0 && card("Deadlines and saves", null, table(["Host", "Site", "Now"], rows));
 }
 
 const move = (status) =>
@@ -138,6 +148,7 @@ const hostCard = (host, state) =>
     h("div.card-top", h("b", host.name), pill(state)),
     bar(isSilent(host) ? [] : memoryUses(host), host.memory_cap_bytes),
     h("p.quiet", state === "unreachable" ? "Its agent is silent, or lacks etcd." : usage(host)),
+    hurryNotices(host),
     ailment(host) !== "" && h("p.notice.bad", ailment(host)),
     h("p.quiet", labelsOf(host).join(" ")),
   );

@@ -1,7 +1,9 @@
 // One host: its memory, who shares it, and its VMs.
 
 import { h } from "./dom.js";
-import { byName, bytes, count, frames, labelsOf, number, sum } from "./format.js";
+import { byName, bytes, count, duration, frames, labelsOf, number, sum } from "./format.js";
+import { PAGE_BYTES } from "./format.js";
+import { hurryNotices } from "./hurry.js";
 import { card, heading, memory, migrationHref, pill, stats, table } from "./parts.js";
 import { sharingPicture } from "./sharing.js";
 
@@ -17,6 +19,7 @@ export function draw({ host, vms, census }) {
   const quarantined = host.vms_set_aside;
   return [
     top,
+    hurryNotices(host),
     warn(host.closed_because.length, `It takes no VMs: ${host.closed_because}.`),
     warn(host.state === "unreachable", "Its agent answers, but does not reach etcd."),
     warn(quarantined.length, `This host has copies in quarantine: ${quarantined.join(", ")}.`),
@@ -43,7 +46,14 @@ function summary(host, census) {
     ["In use", frames(host.frames_used), `of ${bytes(host.memory_cap_bytes)}`],
     ["Saved by sharing", frames(saved), `${share}% of VM memory`],
     ["Peak", frames(host.frames_peak), "used and reserved"],
+    ["A save", ...saveOutlook(host)],
   );
+}
+
+function saveOutlook({ save_fits: fits, save_bytes_per_s: rate, frames_used: used }) {
+  if (!fits) return ["no room", "on its disk"];
+  if (!rate) return ["fits", "a dry run would time it"];
+  return [duration((used * PAGE_BYTES) / rate), "going by the last one"];
 }
 
 const vmTable = (vms) =>

@@ -2,15 +2,27 @@
 groups:
   - name: caravan
     rules:
+      # An agent that is down no longer says where it is.
+      - record: caravan:agent_site
+        expr: |
+          topk by (instance) (
+            1, group by (instance, site) (last_over_time(caravan_agent_info{site!=""}[7d]))
+          )
+
+      # These two have the label `site`, by which the alerts of a site that is cut off can be grouped.
       - alert: CaravanAgentDown
-        expr: up{job="caravan"} == 0
+        expr: |
+          (up{job="caravan"} == 0) * on (instance) group_left (site) caravan:agent_site
+          or on (instance) up{job="caravan"} == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The agent at {{ $labels.instance }} does not answer."
 
       - alert: CaravanEtcdDown
-        expr: caravan_etcd_up == 0
+        expr: |
+          (caravan_etcd_up == 0) * on (instance) group_left (site) caravan:agent_site
+          or on (instance) caravan_etcd_up == 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -100,7 +112,14 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "A host at site '{{ $labels.site }}' fits on none of its neighbours."
+          summary: "A host at site '{{ $labels.site }}' does not fit on its neighbours."
+
+      - alert: CaravanSaveWouldNotFit
+        expr: caravan_fleet_host_can_be_saved == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A shutdown of {{ $labels.host }} would lose VMs, since its disk lacks room."
 
       - alert: CaravanFramesLeaked
         expr: caravan_frames_leaked > 0

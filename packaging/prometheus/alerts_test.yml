@@ -227,4 +227,36 @@ tests:
         alertname: CaravanSiteCannotLoseAHost
         exp_alerts:
           - exp_labels: {severity: warning, site: oslo}
-            exp_annotations: {summary: "A host at site 'oslo' fits on none of its neighbours."}
+            exp_annotations: {summary: "A host at site 'oslo' does not fit on its neighbours."}
+
+  - name: a disk that is too small for a save raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'caravan_fleet_host_can_be_saved{host="a", site="oslo"}', values: 0x70}
+      - {series: 'caravan_fleet_host_can_be_saved{host="b", site="oslo"}', values: 1x60 0x10}
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: CaravanSaveWouldNotFit
+        exp_alerts:
+          - exp_labels: {severity: warning, host: a, site: oslo}
+            exp_annotations: {summary: "A shutdown of a would lose VMs, since its disk lacks room."}
+
+  - name: an agent that is down or cut off is named with its site, also after an upgrade
+    interval: 1m
+    input_series:
+      - {series: 'caravan_agent_info{instance="a", site="oslo", version="1"}', values: 1 stale}
+      - {series: 'caravan_agent_info{instance="a", site="oslo", version="2"}', values: _ 1 stale}
+      - {series: 'up{job="caravan", instance="a"}', values: 1 1 0x20}
+      - {series: 'caravan_agent_info{instance="b", site="lima"}', values: 1x20}
+      - {series: 'caravan_etcd_up{instance="b"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: CaravanAgentDown
+        exp_alerts:
+          - exp_labels: {severity: critical, job: caravan, instance: a, site: oslo}
+            exp_annotations: {summary: The agent at a does not answer.}
+      - eval_time: 20m
+        alertname: CaravanEtcdDown
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b, site: lima}
+            exp_annotations: {summary: "b cannot reach etcd, so its VMs cannot move."}

@@ -84,6 +84,11 @@ void add_agent_command(Program& program) {
   // rolled back. Turn it on where nobody is on site. See journal/saves.md.
   command.add_flag("--resume-unattended", options.resume_unattended,
                    "Resume saved VMs even if no member answers");
+  // With this, VMs that fit elsewhere run on through a reboot. It is off because neighbours may
+  // share the host's battery, and a save is far quicker than a move. Set it where the power
+  // outlasts it and a save. See journal/saves.md.
+  add_parsed(command, "--shutdown-deadline", "TIME", options.shutdown_deadline, parse_duration,
+             "At a shutdown, move the VMs that can go within this time, and save only the rest");
   add_labels(command, "--label", options.labels, "Hosts with the same `site` are neighbours");
   add_parsed(command, "--history", "TIME", options.history, parse_duration,
              "How long to keep the records of migrations (default: 168h)");

@@ -118,6 +118,25 @@ def test_a_metric_says_whether_a_host_can_be_emptied(cluster, fleet, web):
     assert metrics(web.address)[fits] == 0
 
 
+def test_metrics_count_a_split_and_say_how_long_a_drain_and_a_save_would_take(cluster, web):
+    for name, memory in {"a": "256MiB", "b": "56MiB", "c": "56MiB"}.items():
+        cluster.add_host(name, memory=memory, flags=("--label", "site=oslo"))
+    apply_herd(cluster, size="16MiB", count=8, private_fraction=0.5, writes_per_s=0)
+
+    def figure(name):
+        return metrics(web.address).get(f'fleet_host_{name}{{host="a",site="oslo"}}')
+
+    wait_until(lambda: (figure("drain_bytes") or 0) >= 64 * MIB, "the VMs to be published")
+    wait_until(lambda: figure("can_be_saved") == figure("can_be_emptied") == 1, "room for them")
+    assert (figure("up"), figure("drain_seconds"), figure("save_seconds")) == (1, None, None)
+    cluster.cli("host", "cordon", "c")
+    assert figure("can_be_emptied") == 0
+
+    cluster.cli("drain", "a", "--to-disk", "--dry-run")
+    cluster.cli("migrate", "web-0", "--to", "b")
+    wait_until(lambda: figure("save_seconds") and figure("drain_seconds"), "the two times")
+
+
 def test_prometheus_follows_a_roll(cluster, fleet, web, tmp_path):
     fleet.add_site("oslo", full=0, spares=3)
     held = fleet.hold("oslo1")
@@ -141,6 +160,12 @@ def test_prometheus_follows_a_roll(cluster, fleet, web, tmp_path):
 def test_every_metric_is_well_formed_and_documented(cluster, http, web):
     cluster.add_host("c", flags=("--label", "site=lima"))
     cluster.cli("fleet", "roll", "--selector", "site=lima")
+    cluster.cli("template", "create", "small", "--host", "c", "--size", "1MiB")
+    cluster.cli("vm", "create", "scout", "--host", "c", "--template", "small")
+    cluster.cli("drain", "c", "--to-disk", "--dry-run")
+    cluster.cli("migrate", "scout", "--to", "b")
+    times = {f'fleet_host_{way}_seconds{{host="c",site="lima"}}' for way in ("drain", "save")}
+    wait_until(lambda: times <= metrics(web.address).keys(), "c to publish its rates")
     cluster.begin_slow_drain()
     served = set()
     member = free_address()

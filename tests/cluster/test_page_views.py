@@ -1,4 +1,4 @@
-"""A migration's timeline, as the page and `migration show` draw it.
+"""A migration's timeline, as the page and `migration show` draw it, and a host in a hurry.
 
 tests/sim/timeline_test.cc has the exact times.
 """
@@ -33,3 +33,20 @@ def test_a_drain_says_afterwards_where_its_time_went(cluster, web, browser):  # 
     browser.wait_for("p.reason", timeline["cause"])
     browser.wait_for(".chart .paused", "paused by operator")
     browser.wait_for(".chart text", "bit/s")
+
+
+def test_the_page_shows_a_deadline_and_what_has_been_saved(cluster, web, browser):  # noqa: F811
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster, size="8MiB", count=3, writes_per_s=0)
+    flags = ("--deadline", "1h", "--bandwidth", "1mbit", "--detach")
+    id = cluster.cli("drain", "a", *flags)["id"]
+    cluster.cli("migration", "pause", id)
+    browser.open(web.address, "")
+    browser.wait_for("td", "Deadline in")
+    browser.open(web.address, "hosts/a")
+    browser.wait_for("p.notice", "Deadline in")
+    cluster.cli("migration", "cancel", id)
+    wait_until(lambda: not cluster.hosts["a"].show()["deadline_unix_ms"], "the drain to end")
+    cluster.cli("drain", "a", "--to-disk")
+    browser.wait_for("p.notice", "saved, and not running")
+    browser.wait_for("dd.note", "going by the last one")

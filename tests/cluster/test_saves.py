@@ -130,6 +130,27 @@ def test_an_unattended_host_resumes_its_vms_before_its_uplink_is_back(cluster):
     writers.assert_nothing_lost()
 
 
+@pytest.mark.parametrize("obstacle", [None, "a rule", "no member"])
+def test_a_shutdown_that_has_time_moves_what_fits_and_saves_the_rest(cluster, obstacle):
+    a = cluster.add_host("a", flags=("--shutdown-deadline", "10m"))
+    cluster.add_host("b", memory="48MiB")  # About half of the VMs fit there.
+    names = apply_herd(cluster, size="16MiB", private_fraction=0.5, writes_per_s=0)
+    if obstacle == "a rule":
+        cluster.cli("vm", "label", "web-0", "role=till")
+        cluster.cli("rule", "create", "tills", "--stay", "role=till")
+    with Writers(cluster, names) as writers:
+        if obstacle == "no member":
+            cluster.etcd.kill()
+        shut_down(a)
+        if obstacle == "no member":
+            cluster.etcd.start()
+        a.start()
+        wait_for(cluster, *((host, "running") for host in ("a" if obstacle else "ab")))
+        writers.wait_for_answers()
+    writers.assert_nothing_lost()
+    assert a.show()["state"] == "ready"
+
+
 def test_an_old_save_does_not_resume_while_the_host_that_has_its_vms_is_awaited(cluster, herd):
     a, b = cluster.hosts["a"], cluster.hosts["b"]
     shut_down(a)

@@ -151,3 +151,20 @@ def test_an_orderly_reboot_loses_no_vm_even_if_no_member_answers(machine):
         assert all(serves() for serves in vms)
         assert [vm["state"] for vm in machine.caravan("vm list")] == ["running"] * len(vms)
         assert machine.caravan("host show a")["state"] == "ready"
+
+
+def test_a_host_that_may_be_switched_off_stays_so_if_only_its_agent_restarts(machine):
+    machine(INSTALL)
+    make_a_member(machine)
+    make_a_host(machine)
+    serves = make_a_vm(machine, "v")
+    machine("caravan drain a --to-disk; systemctl restart caravan-agent")
+    wait_for_agent(machine)
+    # An agent listens only once it has resumed all that is due.
+    wait_until(
+        lambda: machine("journalctl -u caravan-agent").count("listening on") == 2, "its start"
+    )
+    assert [vm["state"] for vm in machine.caravan("vm list")] == ["saved"]
+    machine.reboot()
+    wait_for_agent(machine)
+    assert serves()

@@ -42,8 +42,8 @@ class Agent {
   Host host_;
   SyncLoop loop_;
   Migrations migrations_{host_, std::bind_front(&Agent::note_ending, this)};
-  NativeSaveFolder save_folder_{options_.state_dir / "saves"};
-  Saves saves_{{host_, save_folder_}, /*unattended=*/false};
+  const std::unique_ptr<SaveFolder> save_folder_ = native_save_folder(options_.state_dir / "saves");
+  Saves saves_{{host_, *save_folder_}, /*unattended=*/false};
   Parts parts_;
   Reconciler reconciler_{host_, loop_};
   DataPort data_port_;

@@ -9,6 +9,7 @@
 #include "agent/daemon/badge.h"
 #include "agent/daemon/cap.h"
 #include "agent/daemon/disk_stream.h"
+#include "agent/daemon/drain_service.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/native/memo_file.h"
 #include "agent/daemon/native/native_folder.h"
@@ -21,6 +22,7 @@
 #include "agent/daemon/reports/describe.h"
 #include "agent/daemon/reports/log.h"
 #include "agent/daemon/uptime.h"
+#include "agent/drain/shutdown.h"
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/settlement.h"
 #include "agent/saves/saving.h"
@@ -302,7 +304,6 @@ void take_no_more_vms(Host& host) {
   host.turn_arrivals_away(fmt::format("the agent on {} was stopped", host.name()));
 }
 
-// The neighbours may share its battery, so it saves the VMs, and does not move them.
 void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
   if (!host_goes_down(endings)) return;
   spdlog::info("the host is going down, so its VMs are saved");
@@ -311,8 +312,8 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
   save_all_that_can_be(parts.saves);
 }
 
-[[noreturn]] void live(Parts& parts, SyncLoop& loop, EventLog& events, const Uptime& uptime,
-                       const sigset_t& endings) {
+[[noreturn]] void live(const AgentOptions& options, Parts& parts, SyncLoop& loop, EventLog& events,
+                       const Uptime& uptime, const sigset_t& endings) {
   Host& host = parts.host;
   Migrations& migrations = parts.migrations;
   {
@@ -321,6 +322,12 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
     });
     while (pause_unless_ended(endings, 1h)) continue;
     take_no_more_vms(host);
+    if (options.shutdown_deadline > 0s && host_goes_down(endings)) {
+      drain_before_shutdown(host, parts.drains, options.shutdown_deadline,
+                            [&events](const api::Migration& leg, const auto&) {
+                              events.note(deed_of(leg, /*dry_run=*/false), "shutdown");
+                            });
+    }
     save_vms_if_host_goes_down(parts, endings);
     while (!heard_of_shutdown && !every_vm_has_a_process(host)) host.platform.sleep(kAliveInterval);
     for (Part* const part : host.all_parts()) part->wind_up();
@@ -353,9 +360,9 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
                         Orphans& orphans, EventLog& events, NoticeReader& notices,
                         const Uptime& uptime, const sigset_t& endings,
                         const std::function<Result<Incarnation>()>& join) {
-  NativeSaveFolder save_folder(save_folder_of(options));
-  Saves saves({host, save_folder, [&](const Deed& deed) { events.note(deed); },
-               std::bind_front(&GuestPorts::lease, &guest_ports)},
+  const std::unique_ptr<SaveFolder> save_folder = native_save_folder(save_folder_of(options));
+  Saves saves({host, *save_folder, [&](const Deed& deed) { events.note(deed); },
+               std::bind_front(&GuestPorts::lease, &guest_ports), uptime.boot()},
               options.resume_unattended);
   saves.open();
   SyncLoop loop(host);
@@ -439,7 +446,7 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
     guest_ports.doubt_ledger();
   }});
   loop.hasten();  // For the first figures.
-  live(parts, loop, events, uptime, endings);
+  live(options, parts, loop, events, uptime, endings);
 }
 
 }  // namespace
@@ -460,8 +467,7 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(outlast_predecessor(options, endings));
   RETURN_IF_ERROR(ports.listen());
 
-  NativeSaveFolder save_folder(save_folder_of(options));
-  const bool has_saves = Saves::any_in(save_folder);
+  const bool has_saves = Saves::any_in(*native_save_folder(save_folder_of(options)));
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, has_saves, endings));
   orphans.claim.set_address(mark_of_address(options));
   StateFolder state_folder(options, orphans.claim);

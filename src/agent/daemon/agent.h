@@ -23,6 +23,7 @@ struct AgentOptions {
   std::filesystem::path state_dir;
   std::filesystem::path save_dir;  // Empty is the state folder.
   bool resume_unattended = false;
+  Duration shutdown_deadline{};  // If it is not 0, a shutdown moves the VMs that it can by then.
   std::map<std::string, std::string> labels;
   std::optional<Endpoint> http;
   std::string etcd_urls;
@@ -37,7 +38,7 @@ struct AgentOptions {
 //
 // On SIGTERM or SIGINT it cancels its migrations and ends the process. Its guests run on, for the
 // next agent to adopt, exactly as if it had crashed. SIGPWR says that the host is going down, so it
-// first saves them.
+// first saves them, or moves them.
 Status run_agent(const AgentOptions& options);
 
 }  // namespace caravan

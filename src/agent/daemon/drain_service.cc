@@ -3,7 +3,6 @@
 #include "security/api_server.h"
 
 namespace caravan {
-namespace {
 
 Deed deed_of(const api::Migration& leg, bool dry_run) {
   const bool placed = !leg.destination().empty() || leg.state() != api::Migration::REFUSED;
@@ -14,8 +13,6 @@ Deed deed_of(const api::Migration& leg, bool dry_run) {
           {leg.destination()},
           placed ? "" : "refused: " + leg.reason()};
 }
-
-}  // namespace
 
 grpc::Status DrainService::StartDrain(grpc::ServerContext* context, const api::DrainOrder* order,
                                       api::Drain* reply) {

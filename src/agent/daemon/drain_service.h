@@ -5,6 +5,9 @@
 
 namespace caravan {
 
+// The event for the start of a leg.
+Deed deed_of(const api::Migration& leg, bool dry_run);
+
 // The gRPC face of an agent's drains. It admits and records calls as `agent` does.
 class DrainService final : public api::Drains::Service {
  public:

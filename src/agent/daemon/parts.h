@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/daemon/disk_keeper.h"
+#include "agent/daemon/reports/prospects.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/daemon/template_keeper.h"
 #include "agent/drain/drains.h"
@@ -24,7 +25,7 @@ struct Parts {
         template_reports(host, templates, loop),
         exchange(host, templates, tls) {
     const Locked locked(host.lock);
-    host.parts = {&saves, &template_keeper, &disk_keeper};
+    host.parts = {&saves, &template_keeper, &disk_keeper, &prospects};
   }
 
   Host& host;
@@ -34,6 +35,7 @@ struct Parts {
   TemplateReports template_reports;
   TemplateExchange exchange;
   Drains drains{host, migrations, saves};
+  Prospects prospects{host, migrations, drains, saves.site().folder};
   TemplateKeeper template_keeper{host, templates, template_reports, exchange};
   DiskKeeper disk_keeper{host, templates};
 };

@@ -88,6 +88,10 @@ Result<bool> Uptime::expect_restart(bool expected) {
   return true;
 }
 
+std::string Uptime::boot() const {
+  return under_systemd_ ? this_boot() + "/" + std::to_string(machine_began_ / 1ms) : "";
+}
+
 Duration Uptime::of_machine() const { return since_boot() - machine_began_; }
 Duration Uptime::of_host() const { return since_boot() - host_began_; }
 

@@ -29,6 +29,8 @@ class Uptime {
   void take_over(const Spawner& spawner, std::vector<ProcessHandle> sentinels);
   Result<bool> expect_restart(bool expected);  // Says whether that is news. Thread-safe.
 
+  // Names this boot of the host. It is empty without systemd, where that is only a guess.
+  std::string boot() const;
   Duration of_machine() const;
   Duration of_host() const;
 

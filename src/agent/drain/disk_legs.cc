@@ -22,6 +22,10 @@ void DiskLegs::start(const std::string& id, const VmNames& vms) {
   thread_.reset();
   SaveOrder order{.id = id, .vms = {vms.begin(), vms.end()}, .dry_run = order_.options().dry_run()};
   if (order_.resume_after_ms() > 0) order.resume_after = order_.resume_after_ms() * 1ms;
+  // This reads from the disk, which under a deadline is for the VMs first.
+  if (!order.dry_run && order_.deadline_ms() == 0) {
+    for (Part* const part : host_.all_parts()) part->expect_emptying();
+  }
   {
     const MutexLock lock(mutex_);
     Migration& first = statuses_.emplace_back();
@@ -38,7 +42,9 @@ void DiskLegs::start(const std::string& id, const VmNames& vms) {
 Status DiskLegs::note(const Migration& status) {
   const bool admitted =
       status.state() != Migration::ADMITTING && status.state() != Migration::REFUSED;
-  if (admitted && !order_.options().dry_run() && !std::exchange(cordoned_, true)) cordon();
+  if (admitted && !order_.options().dry_run() && !order_.no_cordon() &&
+      !std::exchange(cordoned_, true))
+    cordon();
   const MutexLock lock(mutex_);
   statuses_.back() = status;
   statuses_.back().set_started_by(operator_name_);

@@ -139,10 +139,15 @@ Status Drain::look_around() {
   const VmNames staying(order_.staying().begin(), order_.staying().end());
   const Locked locked(host_.lock);
   for (const std::string& name : staying) RETURN_IF_ERROR(host_.owned(name).status());
-  group_ = survey(host_.hypervisor, host_.hypervisor.select([&](const Vm& vm) REQUIRES(host_lock) {
+  const auto vms = host_.hypervisor.select([&](const Vm& vm) REQUIRES(host_lock) {
     const bool unsavable = vm.saved || is_quarantined(vm);
     return host_.owned(vm.name()).ok() && !staying.contains(vm.name()) && !(disk_ && unsavable);
-  }));
+  });
+  if (only_saves(order_)) {  // Nothing is placed, and a save has a survey of its own.
+    for (const auto& vm : vms) group_.add_guests()->set_name(vm->name());
+  } else {
+    group_ = survey(host_.hypervisor, vms);
+  }
   waiting_ = names_in(group_);
   if (order_.deadline_ms() > 0) punctuality_.emplace(order_, group_, *site_, ordered_at_);
   return ok();
@@ -258,7 +263,7 @@ void Drain::note_abort(const Started& started) {
   if (order_.options().dry_run() || !leg.mismatches().empty() ||
       !std::ranges::all_of(fates_of({&leg, 1}), is_sound))
     return stop(fmt::format("migration {} has aborted: {}", leg.id(), leg.reason()));
-  if (leg.destination_free_bytes() > 0) {
+  if (leg.destination_free_bytes() > 0 && !order_.no_cordon()) {
     const Result<HostEntry> self = host_.registry.host(host_.name());
     if (self.ok() && !self->cordoned) return stop("its cordon has been lifted");
   }
@@ -350,6 +355,7 @@ api::StartMigrationRequest Drain::request_for(const Leg& leg) const {
   request.set_drain(leg.vms.empty() ||
                     (std::ssize(leg.vms) == group_.guests_size() && !punctuality_ && !disk_));
   request.set_part_of_drain(!request.drain());
+  request.set_cordoned(order_.no_cordon());
   if (request.drain()) {
     *request.mutable_vms() = order_.staying();
   } else {

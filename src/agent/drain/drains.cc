@@ -45,7 +45,9 @@ Result<api::Drain> Drains::start(api::DrainOrder order, const std::string& opera
   if (order.id().empty()) order.set_id(migration_id(host_.platform.fresh_seed()));
   RETURN_IF_ERROR(check(order));
   const std::string id = order.id();
-  if (order.deadline_ms() > 0 && !order.options().dry_run() && !status(id).ok()) {
+  const bool hurried = order.deadline_ms() > 0 && !order.options().dry_run();
+  const int64_t deadline_unix_ms = unix_ms() + static_cast<int64_t>(order.deadline_ms());
+  if (hurried && !status(id).ok()) {
     const std::string reason = fmt::format("drain {} has a deadline, and has taken its place", id);
     {
       const MutexLock lock(mutex_);
@@ -63,10 +65,12 @@ Result<api::Drain> Drains::start(api::DrainOrder order, const std::string& opera
     return begun;
   }
   api::Drain first = drain->status();
+  if (const MutexLock lock(mutex_); hurried) hurried_ = {id, deadline_unix_ms};
   ++running_;
   host_.platform.spawn("drain", [this, id, drain] {
     drain->run();
     const MutexLock lock(mutex_);
+    if (hurried_.first == id) hurried_ = {};
     ended_.push_back(id);
     for (; ended_.size() > kRemembered; ended_.pop_front()) drains_.erase(ended_.front());
     --running_;
@@ -78,6 +82,14 @@ Result<api::Drain> Drains::status(const std::string& id) const {
   const MutexLock lock(mutex_);
   if (const auto found = drains_.find(id); found != drains_.end()) return found->second->status();
   return error(Code::kNotFound, "the agent of {} knows of no drain '{}'", host_.name(), id);
+}
+
+void Drains::describe(api::Host& host) const {
+  const MutexLock lock(mutex_);
+  const auto found = drains_.find(hurried_.first);
+  if (found == drains_.end()) return;
+  host.set_deadline_unix_ms(hurried_.second);
+  host.set_vms_late(found->second->status().vms_late_size());
 }
 
 std::optional<api::Migration> Drains::find_save(const std::string& id) const {

@@ -21,6 +21,7 @@ class Drains {
   std::optional<api::Migration> find_save(const std::string& id) const;
   // The drain that has this leg, if any, starts no other.
   void stop_after(const std::string& migration, const std::string& reason);
+  void describe(api::Host& host) const;  // The deadline, while a drain has one.
   bool any_running() const { return running_ > 0; }
 
  private:
@@ -30,6 +31,8 @@ class Drains {
   std::atomic<int> running_ = 0;
   mutable Mutex mutex_;
   std::map<std::string, std::shared_ptr<Drain>> drains_ GUARDED_BY(mutex_);
+  // The id of the latest with a deadline, until it has ended, and when that deadline is.
+  std::pair<std::string, int64_t> hurried_ GUARDED_BY(mutex_);
   std::deque<std::string> ended_ GUARDED_BY(mutex_);
 };
 

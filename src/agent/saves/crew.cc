@@ -40,4 +40,11 @@ Status Crew::for_each_unlocked(size_t count, const std::function<Status(size_t)>
   });
 }
 
+Duration Crew::end_phase(std::string_view name) {
+  const Instant now = host_.lock.now();
+  const Duration time = now - std::exchange(phase_began_, now);
+  phases_ += fmt::format("{}{} {} ms", phases_.empty() ? "" : ", ", name, time / 1ms);
+  return time;
+}
+
 }  // namespace caravan

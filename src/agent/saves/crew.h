@@ -26,6 +26,11 @@ class Crew {
       REQUIRES(host_lock);
 
   Instant stepped_at() const { return stepped_at_; }
+  unsigned depth() const { return threads_ / kThreadsForEachWrite; }
+
+  // Where the time has gone, for the log. It returns how long the phase took.
+  Duration end_phase(std::string_view name);
+  const std::string& phases() const { return phases_; }
 
  private:
   // The others copy, hash and pack meanwhile.
@@ -36,6 +41,8 @@ class Crew {
   const std::function<Status()> wanted_;
   std::list<Buffers> spare_;
   Instant stepped_at_ = host_.lock.now();
+  Instant phase_began_ = stepped_at_;
+  std::string phases_;
 };
 
 }  // namespace caravan

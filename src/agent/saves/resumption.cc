@@ -129,6 +129,7 @@ Status Resumption::load(const Places& places, bool templates) {
     host_.lock.yield();
   }
   const Status loaded = loader.load();
+  if (loaded.ok()) spdlog::info("save={} loaded: {}", group_.id_, crew.phases());
   doubts_templates_ = loader.doubts_templates();
   return loaded;
 }

@@ -15,6 +15,7 @@ Status SaveLoader::admit(size_t guests, size_t chapters, bool templates) {
       receiver_.emplace(host_.hypervisor, group_, reservation_, offer).link();
   host_.lock.unlocked([&] { reader_.note_linked(offer, accept); });
   RETURN_IF_ERROR(receiver_->check_guests());
+  crew_.end_phase("index");
   linked_frames_ = accept.capacity().linked_frames();
   const uint64_t needed = offer.frames() - linked_frames_;
   if (reservation_.grow_to(needed)) return ok();
@@ -27,18 +28,35 @@ Status SaveLoader::load() {
     ASSIGN_OR_RETURN(more, receiver_->place_some());
   }
   receiver_->claim_templates();
-  RETURN_IF_ERROR(crew_.for_each(group_.size(), [&](size_t i) REQUIRES(host_lock) {
-    return build(static_cast<GuestIndex>(i));
-  }));
-  for (; receiver_->pins_shares(); host_.lock.yield()) receiver_->unpin_some();
-  RETURN_IF_ERROR(fill());
+  crew_.end_phase("prepare");
+  RETURN_IF_ERROR(crew_.repeat(std::bind_front(&SaveLoader::step, this)));
+  RETURN_IF_ERROR(crew_.repeat([&](Crew::Buffers&) REQUIRES(host_lock) { return sweep(); }));
   RETURN_IF_ERROR(check());
+  crew_.end_phase("read the rest and audit");
   RETURN_IF_ERROR(await_processes(&Execution::booted));
   for (const GuestIndex guest : group_.indexes())
     RETURN_IF_ERROR(group_[guest]->execution().load_state(reader_.state(guest)));
   RETURN_IF_ERROR(await_processes(&Execution::state_loaded));
   receiver_->index_templates();
+  crew_.end_phase("processes");
   return ok();
+}
+
+// Shares need no page table to land, so they keep the disk busy while the guests are built.
+Result<bool> SaveLoader::step(Crew::Buffers& buffers) {
+  const bool unread = next_block_ < reader_.blocks();
+  const bool readable = unread && (all_built_ || reader_.has_only_shares(next_block_));
+  if (next_guest_ < group_.size() && (!readable || reading_ >= crew_.depth())) {
+    RETURN_IF_ERROR(build(GuestIndex{next_guest_++}));
+  } else if (readable) {
+    RETURN_IF_ERROR(land(next_block_++, buffers));
+    sweep();
+  } else if (unread) {
+    host_.lock.nap(1ms);
+  } else {
+    return sweep();
+  }
+  return true;
 }
 
 Status SaveLoader::build(GuestIndex guest) {
@@ -49,33 +67,32 @@ Status SaveLoader::build(GuestIndex guest) {
   host_.lock.concurrently([&] {
     for (const wire::Map& map : reader_.maps(guest)) installed.Update(receiver_->install(map));
   });
-  return installed;
+  RETURN_IF_ERROR(installed);
+  if (++built_ == group_.size()) {
+    for (; receiver_->pins_shares(); host_.lock.yield()) receiver_->unpin_some();
+    // No page comes twice, so the audit follows the pages as they land.
+    for (const GuestIndex each : group_.indexes()) audit_->begin(each, /*loan=*/1);
+    all_built_ = true;
+    crew_.end_phase("tables and shares");
+  }
+  return ok();
 }
 
-// No page comes twice, so the audit follows the pages as they land.
-Status SaveLoader::fill() {
-  for (const GuestIndex guest : group_.indexes()) {
-    receiver_->seal(guest);
-    audit_->begin(guest, /*loan=*/1);
-  }
-  const auto sweep = [&] {
-    return audit_->sweep_some(std::bind_front(&Receiver::unprotect, &*receiver_)).has_value();
-  };
+Status SaveLoader::land(size_t block, Crew::Buffers& buffers) {
   HugePages* const huge_pages = receiver_->mapped_by_kernel() ? nullptr : &huge_pages_;
-  size_t next = 0;
-  RETURN_IF_ERROR(crew_.repeat([&](Crew::Buffers& buffers) -> Result<bool> {
-    if (next == reader_.blocks()) return false;
-    Status landed;
-    host_.lock.concurrently([&, block = next++, &message = buffers.message] {
-      landed = reader_.read_block(block, buffers);
-      if (landed.ok())
-        landed = receiver_->land(message.header.frames(), message.payload, huge_pages);
-    });
-    RETURN_IF_ERROR(landed);
-    sweep();
-    return true;
-  }));
-  return crew_.repeat([&](Crew::Buffers&) { return sweep(); });
+  Status landed;
+  ++reading_;
+  host_.lock.concurrently([&, &message = buffers.message] {
+    landed = reader_.read_block(block, buffers);
+    if (landed.ok()) landed = receiver_->land(message.header.frames(), message.payload, huge_pages);
+  });
+  --reading_;
+  return landed;
+}
+
+bool SaveLoader::sweep() {
+  return all_built_ &&
+         audit_->sweep_some(std::bind_front(&Receiver::unprotect, &*receiver_)).has_value();
 }
 
 Status SaveLoader::check() {

@@ -27,8 +27,10 @@ class SaveLoader {
   bool doubts_templates() const { return doubts_templates_; }
 
  private:
+  Result<bool> step(Crew::Buffers& buffers) REQUIRES(host_lock);
   Status build(GuestIndex guest) REQUIRES(host_lock);
-  Status fill() REQUIRES(host_lock);
+  Status land(size_t block, Crew::Buffers& buffers) REQUIRES(host_lock);
+  bool sweep() REQUIRES(host_lock);
   Status check() REQUIRES(host_lock);
   Status await_processes(bool (Execution::*done)() const) REQUIRES(host_lock);
 
@@ -40,6 +42,11 @@ class SaveLoader {
   std::optional<Receiver> receiver_;
   std::optional<Audit> audit_;
   HugePages huge_pages_{host_.store(), host_.lock};
+  uint32_t next_guest_ = 0;
+  uint32_t built_ = 0;
+  bool all_built_ = false;
+  size_t next_block_ = 0;
+  unsigned reading_ = 0;  // Threads.
   uint64_t linked_frames_ = 0;
   bool doubts_templates_ = false;
 };

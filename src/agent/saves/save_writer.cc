@@ -1,5 +1,7 @@
 #include "agent/saves/save_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "agent/vms/vms.h"
 #include "base/units.h"
 #include "migration/save/save_codec.h"
@@ -14,25 +16,39 @@ constexpr Duration kDiskPatience = 1min;
 
 }  // namespace
 
-SaveWriter::SaveWriter(Host& host, SaveFolder& folder, Group group, const std::string& id)
+SaveWriter::SaveWriter(Host& host, SaveFolder& folder, Group group, saved::Roster roster)
     : host_(host),
       folder_(folder),
       group_(std::move(group)),
       sender_(host.hypervisor, group_, /*sharing=*/true),
       audit_(host.hypervisor, group_, hash_seed_),
-      crew_(host, folder, [this] { return given_up_; }) {
-  roster_.set_id(id);
+      crew_(host, folder, [this] { return given_up_; }),
+      roster_(std::move(roster)) {
   roster_.set_hash_seed(hash_seed_);
 }
 
 Status SaveWriter::write(const std::string& file, Manner manner) {
-  constexpr Duration kTrial = 1s;
   RETURN_IF_ERROR(survey());
+  const Duration survey_time = crew_.end_phase("survey");
   RETURN_IF_ERROR(create(file));
-  if (manner == Manner::kDryRun)
-    return copy_ahead([&] { return host_.lock.now() - created_at_ > kTrial; });
+  crew_.end_phase("create");
+  if (manner == Manner::kDryRun) return rehearse(survey_time);
   if (manner == Manner::kLive) RETURN_IF_ERROR(copy_ahead([&] { return is_time_to_stop(); }));
-  return finish();
+  crew_.end_phase("write");
+  RETURN_IF_ERROR(finish());
+  spdlog::info("save={} written: {}", roster_.id(), crew_.phases());
+  return ok();
+}
+
+// A disk's cache would hide its speed for a while, so the trial ends with a sync. At the end of a
+// save the page tables are walked once more.
+Status SaveWriter::rehearse(Duration survey_time) {
+  constexpr Duration kTrial = 1s;
+  RETURN_IF_ERROR(
+      write_pages(0, kHottest, [&] { return host_.lock.now() - created_at_ > kTrial; }));
+  RETURN_IF_ERROR(crew_.for_each_unlocked(1, [&](size_t) { return file_->sync(); }));
+  forecast_end_ = host_.lock.now() + from_seconds(seconds_left()) + survey_time;
+  return ok();
 }
 
 Status SaveWriter::survey() {
@@ -62,9 +78,8 @@ Status SaveWriter::survey() {
     stored.set_first_share(offered.first_share());
   }
 
-  // A hundredth is for the tables, and for what the guests write meanwhile.
   constexpr uint64_t kOtherParts = 5;
-  needed_bytes_ = sender_.footprint() * (kPageBytes + kPageBytes / 100) + roster_.ByteSizeLong() +
+  needed_bytes_ = bytes_for(sender_.footprint()) + roster_.ByteSizeLong() +
                   (group_.size() + kOtherParts) * kPageBytes;
   Result<uint64_t> free;
   host_.lock.unlocked([&] { free = folder_.free_bytes(); });
@@ -121,11 +136,15 @@ Status SaveWriter::finish() {
   for (const auto& vm : group_) vm->memory().settle();
   harvest();
   for (const GuestIndex guest : group_.indexes()) audit_.begin(guest, /*loan=*/1);
+  crew_.end_phase("stop");
   RETURN_IF_ERROR(write_pages(0, kHottest, [] { return false; }));
+  crew_.end_phase("write the rest and audit");
   RETURN_IF_ERROR(crew_.for_each(group_.size(), [&](size_t i) REQUIRES(host_lock) {
     return write_image(static_cast<GuestIndex>(i));
   }));
+  crew_.end_phase("tables");
   RETURN_IF_ERROR(crew_.for_each_unlocked(1, [&](size_t) { return write_index(); }));
+  crew_.end_phase("sync");
 
   // No stop may have lapsed before it is made to last.
   RETURN_IF_ERROR(given_up_);

@@ -22,8 +22,11 @@ class SaveWriter {
     kDryRun,  // It writes for a moment, to learn the disk's speed.
   };
 
-  SaveWriter(Host& host, SaveFolder& folder, Group group, const std::string& id)
-      REQUIRES(host_lock);
+  // A hundredth is for the tables, and for what the guests write meanwhile.
+  static uint64_t bytes_for(uint64_t frames) { return frames * (kPageBytes + kPageBytes / 100); }
+
+  // The `roster` has all that is not about the guests or the file.
+  SaveWriter(Host& host, SaveFolder& folder, Group group, saved::Roster roster) REQUIRES(host_lock);
 
   // The work. If it succeeds, and was no dry run, the guests are stopped for good, and the file is
   // durable and has passed the audit.
@@ -35,6 +38,7 @@ class SaveWriter {
   void give_up(const Status& why);
 
   void describe(api::Migration& status) const;
+  Instant forecast_end() const { return forecast_end_; }   // After a dry run.
   bool admitted() const { return file_.has_value(); }      // The disk has room.
   const std::string& culprit() const { return culprit_; }  // The VM to blame for a failure, if any.
 
@@ -43,6 +47,7 @@ class SaveWriter {
 
   Status survey() REQUIRES(host_lock);
   Status create(const std::string& file) REQUIRES(host_lock);
+  Status rehearse(Duration survey_time) REQUIRES(host_lock);
   Status copy_ahead(const std::function<bool()>& enough) REQUIRES(host_lock);
   bool is_time_to_stop() const;
   Status finish() REQUIRES(host_lock);
@@ -84,6 +89,7 @@ class SaveWriter {
   uint64_t pages_verified_ = 0;
 
   Instant created_at_;
+  Instant forecast_end_;
   Instant harvested_at_;
   Instant prolonged_at_;
   std::optional<Instant> stopped_at_;

@@ -19,6 +19,7 @@ struct SaveSite {
   std::function<void(const Deed&)> tell = [](const Deed&) {};  // It must not block.
   // Keeps a port from other VMs for as long as the result lasts.
   std::function<std::shared_ptr<void>(uint16_t)> keep_port = [](uint16_t) { return nullptr; };
+  std::string boot;  // It tells this boot of the host from any other. Empty if that is not known.
 };
 
 // One save on the host's disk, and the VMs that it holds. Each of those stays among the
@@ -41,6 +42,7 @@ class SavedGroup {
 
   // Any thread may use these.
   const std::string& id() const { return id_; }
+  const saved::Roster& roster() const { return roster_; }
   std::vector<std::shared_ptr<Vm>> vms() const;  // Those that are still saved.
   bool has_unused(VmId vm) const;                // By the marks that are on the disk.
   bool all_listed() const { return std::ranges::none_of(members_, &Member::waiting); }

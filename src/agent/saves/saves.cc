@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "agent/disks/vm_disks.h"
+#include "registry/records/entries.h"
 
 namespace caravan {
 namespace {
@@ -111,6 +112,11 @@ void Saves::note_trouble(const std::string& file, const std::string& what) {
 
 Status Saves::take_on(const std::string& id) {
   ASSIGN_OR_RETURN(std::unique_ptr<SavedGroup> group, SavedGroup::open(site_, id));
+  const saved::Roster& roster = group->roster();
+  if (!site_.boot.empty() && roster.host_boot() == site_.boot && !group->vms().empty()) {
+    const Duration after = roster.resume_after_ms() * 1ms;
+    keep_saved(after > 0s ? std::optional(after) : std::nullopt);
+  }
   known_.insert(id);
   kept_.push_back(std::make_shared<Kept>(Kept{std::move(group)}));
   news_->signal();
@@ -166,8 +172,23 @@ bool Saves::is_safe(const Vm& vm) const {
          vm.activity != Activity::kResuming && host_.lock.now() < resume_at_;
 }
 
+void Saves::note_progress(const api::Migration& save) {
+  under_way_[save.id()] = save;
+  if (is_final(save)) under_way_.erase(save.id());
+  const double seconds = save.state() == api::Migration::COMMITTED ? save.seconds()
+                         : save.state() == api::Migration::FITS    ? save.seconds_left()
+                                                                   : 0;
+  if (seconds > 0 && save.footprint_bytes() > 0)
+    bytes_per_s_ = static_cast<uint64_t>(static_cast<double>(save.footprint_bytes()) / seconds);
+}
+
 void Saves::describe(api::Host& host) const {
   const Locked locked(host_.lock);
+  host.set_save_bytes_per_s(bytes_per_s_);
+  for (const api::Migration& save : under_way_ | std::views::values) {
+    host.set_vms_being_saved(host.vms_being_saved() + save.vms_size());
+    host.set_save_seconds_left(std::max(host.save_seconds_left(), save.seconds_left()));
+  }
   for (const auto& [file, what] : troubles_) host.add_save_warnings(what);
   for (const auto& kept : kept_) host.set_vms_saved(host.vms_saved() + kept->group->vms().size());
 }

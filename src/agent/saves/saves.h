@@ -56,6 +56,9 @@ class Saves final : public Part {
   Status commit(const std::string& id, std::span<const std::shared_ptr<Vm>> guests)
       REQUIRES(host_lock);
 
+  // Of a save that is under way or has ended, for the host's figures.
+  void note_progress(const api::Migration& save) REQUIRES(host_lock);
+
   void describe(api::Host& host) const override;
   void describe(const api::Names& names, api::VmList& vms) const override;
 
@@ -90,6 +93,8 @@ class Saves final : public Part {
   std::set<std::string> known_ GUARDED_BY(host_lock);  // The ids of those, and of commits.
   std::map<std::string, std::string> troubles_ GUARDED_BY(host_lock);  // By file.
   GuestsInDoubt in_doubt_ GUARDED_BY(host_lock){host_};
+  std::map<std::string, api::Migration> under_way_ GUARDED_BY(host_lock);  // By id.
+  uint64_t bytes_per_s_ GUARDED_BY(host_lock) = 0;
   bool registered_ GUARDED_BY(host_lock) = false;
   Instant resume_at_ GUARDED_BY(host_lock) = began_;
   int holds_ GUARDED_BY(host_lock) = 0;

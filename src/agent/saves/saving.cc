@@ -55,8 +55,8 @@ class Saving {
  private:
   // The thread that writes may outlive the save, if the disk hangs.
   struct Work {
-    Work(const SaveSite& site, const Group& group, const std::string& id) REQUIRES(host_lock)
-        : writer(site.host, site.folder, group, id) {}
+    Work(const SaveSite& site, const Group& group, saved::Roster roster) REQUIRES(host_lock)
+        : writer(site.host, site.folder, group, std::move(roster)) {}
 
     SaveWriter writer;
     std::optional<Status> outcome;
@@ -77,7 +77,11 @@ class Saving {
   }
 
   Status write_and_commit(const SaveProgress& progress) REQUIRES(host_lock) {
-    const auto work = std::make_shared<Work>(site_, group_, order_.id);
+    saved::Roster roster;
+    roster.set_id(order_.id);
+    roster.set_host_boot(site_.boot);
+    roster.set_resume_after_ms(order_.resume_after.value_or(0s) / 1ms);
+    const auto work = std::make_shared<Work>(site_, group_, std::move(roster));
     const std::string draft = Saves::draft_of(order_.id);
     host_.platform.spawn("save", [&site = site_, own = work, draft, manner = manner_]() mutable {
       const Locked locked(site.host.lock);
@@ -89,6 +93,7 @@ class Saving {
     Status saved = attend(*work, progress);
     admitted_ |= work->writer.admitted();
     culprit_ = work->writer.culprit();
+    forecast_end_ = work->writer.forecast_end();
     if (saved.ok() && !order_.dry_run) saved = saves_.commit(order_.id, group_);
     work->writer.give_up(saved);
     if (!saved.ok() && work->outcome && work->outcome->ok()) remove_draft(site_, draft);
@@ -100,6 +105,7 @@ class Saving {
     Status going;
     while (going.ok() && !ended()) {
       describe(work.writer);
+      if (!order_.dry_run) saves_.note_progress(status_);
       host_.lock.unlocked([&] { going = progress(status_); });
       admitted_ |= !going.ok();  // What is called off was not refused.
       if (going.ok() && !host_.lock.wait_until(ended, 100ms)) going = work.writer.tend();
@@ -117,15 +123,16 @@ class Saving {
     writer.describe(status_);
   }
 
-  void conclude(const Status& saved) {
+  void conclude(const Status& saved) REQUIRES(host_lock) {
     status_.set_state(!saved.ok()      ? (admitted_ ? Migration::ABORTED : Migration::REFUSED)
                       : order_.dry_run ? Migration::FITS
                                        : Migration::COMMITTED);
     status_.set_reason(message_of(saved));
     // A dry run's estimate is of the whole save.
-    status_.set_seconds_left(
-        status_.state() == Migration::FITS ? status_.seconds() + status_.seconds_left() : 0);
+    status_.set_seconds_left(status_.state() == Migration::FITS ? to_seconds(forecast_end_ - began_)
+                                                                : 0);
     status_.set_seconds(to_seconds(host_.lock.now() - began_));
+    saves_.note_progress(status_);
     if (order_.dry_run || order_.vms.empty()) return;
     const std::string what = fmt::format("{} VMs", status_.vms_size());
     spdlog::log(saved.ok() ? spdlog::level::info : spdlog::level::warn, "save={} {} are {}",
@@ -143,6 +150,7 @@ class Saving {
   const Instant began_ = host_.lock.now();
   Migration status_;
   Group group_;
+  Instant forecast_end_ = began_;
   bool admitted_ = false;
   std::string culprit_;
 };

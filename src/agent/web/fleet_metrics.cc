@@ -10,27 +10,69 @@
 namespace caravan {
 namespace {
 
+using Site = std::vector<const api::Host*>;
+
+struct Emptying {
+  bool fits = false;
+  uint64_t bytes = 0;
+};
+
+// The VMs are taken to be of one size, and each neighbour that gets any needs all their templates.
 // Only the roomiest few are tried, so that a site of thousands costs no more than a sort.
-void add_site(Scrape& scrape, std::vector<const api::Host*>& site) {
-  constexpr size_t kTried = 8;
-  std::ranges::sort(site, std::greater(), [](const api::Host* host) {
-    const uint64_t taken = host->frames_used() + host->frames_reserved();
-    return std::pair(takes_vms(*host), host->memory_cap_bytes() / kPageBytes - taken);
-  });
-  for (const api::Host* const host : site) {
-    if (host->state() == api::Host::UNREACHABLE) continue;
-    const api::Census group = estimate_footprint(*host);
-    const auto takes_it = [&](const api::Host* other) {
-      return other != host && assess(group, *other).fits();
-    };
-    const bool fits =
-        host->vms() == 0 || std::ranges::any_of(site | std::views::take(kTried), takes_it);
-    const Scrape::Labels labels = {{"host", host->name()}, {"site", site_of(*host)}};
-    scrape.gauge("fleet_host_can_be_emptied", "Whether one neighbour has room for all its VMs.",
-                 fits ? 1 : 0, labels);
-    scrape.gauge("fleet_host_drain_bytes", "The most that a drain of it would have to move.",
-                 host->vms() == 0 ? 0 : host->frames_used() * kPageBytes, labels);
+Emptying estimate_emptying(const api::Host& host, const Site& site) {
+  constexpr size_t kTried = 16;
+  if (host.vms() == 0) return {.fits = true};
+  const api::Census group = estimate_footprint(host);
+  const uint64_t private_bytes = group.guests(0).private_pages() * kPageBytes;
+  const uint64_t vm_bytes = std::max<uint64_t>(private_bytes / host.vms(), 1);
+  uint64_t bytes = private_bytes;
+  uint64_t places = 0;
+  for (const api::Host* const other : site | std::views::take(kTried)) {
+    if (other == &host || !takes_vms(*other)) continue;
+    const uint64_t template_bytes = need_bytes(group, *other) - private_bytes;
+    if (room_bytes(*other) < template_bytes + vm_bytes) continue;
+    bytes += template_bytes;
+    places += (room_bytes(*other) - template_bytes) / vm_bytes;
+    if (places >= host.vms()) return {true, bytes};
   }
+  return {false, host.frames_used() * kPageBytes};
+}
+
+void add_host(Scrape& scrape, const api::Host& host, const Site& site, uint64_t site_bytes_per_s) {
+  const auto gauge = [&](const std::string& name, const std::string& help, double value) {
+    scrape.gauge("fleet_host_" + name, help, value,
+                 {{"host", host.name()}, {"site", site_of(host)}});
+  };
+  const auto time = [&](const std::string& name, const std::string& help, uint64_t bytes,
+                        uint64_t bytes_per_s) {
+    if (bytes_per_s == 0) return;
+    gauge(name, help, static_cast<double>(bytes) / static_cast<double>(bytes_per_s));
+  };
+  const bool up = host.state() != api::Host::UNREACHABLE;
+  gauge("up", "Whether the registry hears its agent.", up ? 1 : 0);
+  if (!up) return;
+  const Emptying emptying = estimate_emptying(host, site);
+  gauge("can_be_emptied", "Whether its neighbours have room for all its VMs.",
+        emptying.fits ? 1 : 0);
+  gauge("drain_bytes", "About what a drain of it would move.", emptying.bytes);
+  time("drain_seconds", "About how long that would take.", emptying.bytes,
+       host.link_bytes_per_s() > 0 ? host.link_bytes_per_s() : site_bytes_per_s);
+  gauge("can_be_saved", "Whether its disk has room for all its VMs.", host.save_fits() ? 1 : 0);
+  time("save_seconds", "About how long a save of them would take.",
+       host.vms() == 0 ? 0 : host.frames_used() * kPageBytes, host.save_bytes_per_s());
+}
+
+// A host that has yet to measure its link is taken to have the slowest of its neighbours'.
+void add_site(Scrape& scrape, Site& site) {
+  std::ranges::sort(site, std::greater(), [](const api::Host* host) {
+    return std::pair(takes_vms(*host), room_bytes(*host));
+  });
+  uint64_t slowest = 0;
+  for (const api::Host* const host : site) {
+    const uint64_t rate = host->link_bytes_per_s();
+    if (rate > 0 && (slowest == 0 || rate < slowest)) slowest = rate;
+  }
+  for (const api::Host* const host : site) add_host(scrape, *host, site, slowest);
 }
 
 }  // namespace
@@ -49,7 +91,7 @@ void add_hosts(Scrape& scrape, const std::vector<api::Host>& hosts) {
         {{"host", host.name()}, {"by", host.cordoned_by()}, {"reason", host.cordon_reason()}});
   }
   const Neighbourhoods neighbourhoods(hosts);
-  std::map<Neighbourhoods::Key, std::vector<const api::Host*>> sites;
+  std::map<Neighbourhoods::Key, Site> sites;
   for (const api::Host& host : hosts) sites[neighbourhoods.of(host)].push_back(&host);
   for (auto& site : sites | std::views::values) add_site(scrape, site);
 }

@@ -48,7 +48,8 @@ class SaveFile {
   Result<saved::Extent> append(const google::protobuf::MessageLite& part);
   // Writes the message's payload, whose pages have these hashes, and notes in `block` where it is.
   Status append(Buffers& buffers, std::span<const uint64_t> hashes, bool pack, saved::Block& block);
-  // These two make the file durable.
+  // These three make the file durable.
+  Status sync() { return file_->sync(); }
   Status finish(saved::Head head, size_t guests);
   Status write_marks(const std::string& marks);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/environment.h"
 #include "migration/save/save_codec.h"
 
@@ -54,15 +55,24 @@ Status SaveReader::read_image(GuestIndex guest) {
 }
 
 Status SaveReader::read_chapter(size_t chapter) {
-  return file_.read(index_.chapters(static_cast<int>(chapter)), chapters_[chapter]);
+  saved::Chapter read;
+  RETURN_IF_ERROR(file_.read(index_.chapters(static_cast<int>(chapter)), read));
+  saved::Block stored;
+  for (std::string& encoded : *read.mutable_blocks()) {
+    if (!stored.ParseFromString(encoded)) return {Code::kDataLoss, "a block is malformed"};
+    Block& block = chapters_[chapter].emplace_back(Block{.encoded = std::move(encoded)});
+    for (const saved::Block::Pages& list : stored.private_pages())
+      block.first_guest = std::min(list.guest(), block.first_guest.value_or(UINT32_MAX));
+  }
+  return ok();
 }
 
 // A Receiver gives every share a frame for a while. Those that no guest maps any longer are left
 // out, so that the guests of a host that was full fit it again.
 wire::Offer SaveReader::make_offer(bool templates) {
-  for (const saved::Chapter& chapter : chapters_) {
-    for (const std::string& block : chapter.blocks()) blocks_.push_back(&block);
-  }
+  for (std::vector<Block>& chapter : std::exchange(chapters_, {}))
+    std::ranges::move(chapter, std::back_inserter(blocks_));
+  std::ranges::stable_sort(blocks_, {}, &Block::first_guest);
   wire::Offer offer;
   offer.set_audit_seed(roster_.hash_seed());
   new_numbers_.assign(index_.share_numbers(), kUnwanted);
@@ -164,7 +174,7 @@ std::vector<bool> SaveReader::keep_wanted(const saved::Block& block, wire::Frame
 
 Status SaveReader::read_block(size_t block, SaveFile::Buffers& buffers) const {
   saved::Block stored;
-  if (!stored.ParseFromString(*blocks_[block])) return {Code::kDataLoss, "a block is malformed"};
+  CHECK(stored.ParseFromString(blocks_[block].encoded));
   Message& message = buffers.message;
   message.clear();
   message.header.mutable_frames()->set_stamp(1);  // No page comes twice.

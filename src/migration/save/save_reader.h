@@ -30,7 +30,10 @@ class SaveReader {
 
   // Then these, which are thread-safe.
   std::vector<wire::Map> maps(GuestIndex guest) const;
+  // Those that have only shares come first. The others follow guest by guest, so that one guest can
+  // be audited while the next is read.
   size_t blocks() const { return blocks_.size(); }
+  bool has_only_shares(size_t block) const { return !blocks_[block].first_guest; }
   // Leaves the block's frames that are wanted in the message, which may be none.
   Status read_block(size_t block, SaveFile::Buffers& buffers) const;
   const std::string& state(GuestIndex guest) const { return guests_[guest].image.state(); }
@@ -40,6 +43,10 @@ class SaveReader {
   struct Guest {
     saved::Image image;  // Its table is decoded only for a moment, since that takes far more room.
     absl::flat_hash_set<uint64_t> superseded;
+  };
+  struct Block {
+    std::optional<uint32_t> first_guest;  // Of those whose private pages it has.
+    std::string encoded;
   };
   static constexpr uint32_t kUnwanted = UINT32_MAX;
 
@@ -52,8 +59,8 @@ class SaveReader {
   const saved::Index& index_;
   const std::vector<int> wanted_;
   PerGuest<Guest> guests_;
-  std::vector<saved::Chapter> chapters_;
-  std::vector<const std::string*> blocks_;
+  std::vector<std::vector<Block>> chapters_;
+  std::vector<Block> blocks_;
   // By their numbers in the file.
   std::vector<std::atomic<bool>> mapped_shares_;
   std::vector<uint32_t> new_numbers_;

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "agent/daemon/native/native_folder.h"
 #include "base/file.h"
@@ -23,7 +24,11 @@ Status disk_error(std::string_view doing, const std::string& path) {
   return full ? Status(Code::kResourceExhausted, failure.message()) : failure;
 }
 
-// Direct I/O takes whole pages of memory.
+// Direct I/O takes whole pages of memory. Other bytes go through `pages_for`.
+bool is_whole_pages(std::span<const std::byte> bytes) {
+  return (std::bit_cast<uintptr_t>(bytes.data()) | bytes.size()) % kPageBytes == 0;
+}
+
 std::span<std::byte> pages_for(size_t bytes) {
   struct alignas(kPageBytes) Page {
     std::array<std::byte, kPageBytes> bytes;
@@ -43,27 +48,31 @@ class DirectFile final : public SaveFolder::File {
 
   Status write(uint64_t offset, std::span<const std::byte> bytes) override {
     while (!bytes.empty()) {
-      const std::span pages = pages_for(bytes.size());
-      const size_t count = std::min(bytes.size(), pages.size());
-      std::fill(std::copy_n(bytes.begin(), count, pages.begin()), pages.end(), std::byte{0});
+      std::span<const std::byte> pages = bytes;
+      if (!is_whole_pages(bytes)) {
+        const std::span copy = pages_for(bytes.size());
+        const size_t count = std::min(bytes.size(), copy.size());
+        std::fill(std::copy_n(bytes.begin(), count, copy.begin()), copy.end(), std::byte{0});
+        pages = copy;
+      }
       const ssize_t done =
           ::pwrite(fd_.get(), pages.data(), pages.size(), static_cast<off_t>(offset));
       if (done <= 0) return disk_error("write", path_);
       offset += done;
-      bytes = bytes.subspan(std::min<size_t>(done, count));
+      bytes = bytes.subspan(std::min<size_t>(done, bytes.size()));
     }
     return ok();
   }
 
   Status read(uint64_t offset, std::span<std::byte> bytes) override {
     while (!bytes.empty()) {
-      const std::span pages = pages_for(bytes.size());
+      const std::span pages = is_whole_pages(bytes) ? bytes : pages_for(bytes.size());
       const ssize_t done =
           ::pread(fd_.get(), pages.data(), pages.size(), static_cast<off_t>(offset));
       if (done < 0) return disk_error("read", path_);
       if (done < std::ssize(pages)) return error(Code::kDataLoss, "it is cut short");
       const size_t count = std::min(bytes.size(), pages.size());
-      std::copy_n(pages.begin(), count, bytes.begin());
+      if (pages.data() != bytes.data()) std::copy_n(pages.begin(), count, bytes.begin());
       offset += count;
       bytes = bytes.subspan(count);
     }
@@ -90,46 +99,63 @@ class DirectFile final : public SaveFolder::File {
   const std::string path_;
 };
 
+class NativeSaveFolder final : public SaveFolder {
+ public:
+  explicit NativeSaveFolder(const std::filesystem::path& path) : path_(absolute_path(path)) {}
+
+  std::string path_of(const std::string& file) const override { return path_ / file; }
+  size_t pages_at_once() const override { return 256; }
+  unsigned depth() const override { return 12; }
+
+  Result<std::vector<std::string>> list() override {
+    Result<std::vector<std::string>> files = files_in(path_);
+    return absl::IsNotFound(files.status()) ? std::vector<std::string>() : files;
+  }
+
+  Result<uint64_t> free_bytes() override {
+    struct statvfs room {};
+    for (auto above = path_; ::statvfs(above.c_str(), &room) != 0; above = above.parent_path()) {
+      if (errno != ENOENT || !above.has_relative_path()) return disk_error("measure", path_);
+    }
+    return uint64_t{room.f_bavail} * room.f_frsize;
+  }
+
+  // Linux lets threads write side by side only where a file has its blocks already.
+  Result<std::unique_ptr<File>> create(const std::string& file, uint64_t bytes) override {
+    RETURN_IF_ERROR(make_durable_folder(path_));
+    ASSIGN_OR_RETURN(Fd fd, open_file(path_of(file), O_RDWR | O_CREAT | O_TRUNC));
+    const std::string doing = fmt::format("set {} aside for", format_bytes(bytes));
+    if (::fallocate(fd.get(), 0, 0, static_cast<off_t>(bytes)) != 0 && errno != EOPNOTSUPP)
+      return disk_error(doing, path_of(file));
+    return std::make_unique<DirectFile>(std::move(fd), path_of(file));
+  }
+
+  Result<std::unique_ptr<File>> open(const std::string& file) override {
+    const bool writable = ::access(path_of(file).c_str(), W_OK) == 0;
+    ASSIGN_OR_RETURN(Fd fd, open_file(path_of(file), writable ? O_RDWR : O_RDONLY));
+    return std::make_unique<DirectFile>(std::move(fd), path_of(file));
+  }
+
+  Status rename(const std::string& from, const std::string& to) override {
+    if (std::rename(path_of(from).c_str(), path_of(to).c_str()) == 0) return ok();
+    return disk_error("rename", path_of(from));
+  }
+
+  Status remove(const std::string& file) override {
+    if (::unlink(path_of(file).c_str()) == 0 || errno == ENOENT) return ok();
+    return disk_error("remove", path_of(file));
+  }
+
+  Status sync() override { return sync_folder(path_); }
+
+ private:
+  const std::filesystem::path path_;
+};
+
 }  // namespace
 
-Result<std::vector<std::string>> NativeSaveFolder::list() {
-  Result<std::vector<std::string>> files = files_in(path_);
-  return absl::IsNotFound(files.status()) ? std::vector<std::string>() : files;
+std::unique_ptr<SaveFolder> native_save_folder(const std::filesystem::path& path) {
+  return std::make_unique<NativeSaveFolder>(path);
 }
-
-Result<uint64_t> NativeSaveFolder::free_bytes() {
-  RETURN_IF_ERROR(make_durable_folder(path_));
-  struct statvfs room {};
-  if (::statvfs(path_.c_str(), &room) != 0) return disk_error("measure", path_);
-  return uint64_t{room.f_bavail} * room.f_frsize;
-}
-
-// Linux lets threads write side by side only where a file has its blocks already.
-Result<std::unique_ptr<SaveFolder::File>> NativeSaveFolder::create(const std::string& file,
-                                                                   uint64_t bytes) {
-  ASSIGN_OR_RETURN(Fd fd, open_file(path_of(file), O_RDWR | O_CREAT | O_TRUNC));
-  const std::string doing = fmt::format("set {} aside for", format_bytes(bytes));
-  if (::fallocate(fd.get(), 0, 0, static_cast<off_t>(bytes)) != 0 && errno != EOPNOTSUPP)
-    return disk_error(doing, path_of(file));
-  return std::make_unique<DirectFile>(std::move(fd), path_of(file));
-}
-
-Result<std::unique_ptr<SaveFolder::File>> NativeSaveFolder::open(const std::string& file) {
-  const bool writable = ::access(path_of(file).c_str(), W_OK) == 0;
-  ASSIGN_OR_RETURN(Fd fd, open_file(path_of(file), writable ? O_RDWR : O_RDONLY));
-  return std::make_unique<DirectFile>(std::move(fd), path_of(file));
-}
-
-Status NativeSaveFolder::rename(const std::string& from, const std::string& to) {
-  if (std::rename(path_of(from).c_str(), path_of(to).c_str()) == 0) return ok();
-  return disk_error("rename", path_of(from));
-}
-
-Status NativeSaveFolder::remove(const std::string& file) {
-  if (::unlink(path_of(file).c_str()) == 0 || errno == ENOENT) return ok();
-  return disk_error("remove", path_of(file));
-}
-
-Status NativeSaveFolder::sync() { return sync_folder(path_); }
 
 }  // namespace caravan

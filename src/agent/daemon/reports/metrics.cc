@@ -5,6 +5,7 @@
 
 #include "agent/web/scrape.h"
 #include "base/json/json.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {
@@ -133,7 +134,9 @@ void add_certificates(Scrape& scrape, const Readings& readings) {
 std::string to_metrics(const Readings& readings) {
   Scrape scrape;
   scrape.gauge("agent_info", "Always 1.", 1,
-               {{"host", readings.host.name()}, {"version", CARAVAN_VERSION}});
+               {{"host", readings.host.name()},
+                {"site", site_of(readings.host)},
+                {"version", CARAVAN_VERSION}});
   scrape.gauge("etcd_up", "Whether etcd took the agent's last sign of life.",
                readings.registry_answers ? 1 : 0);
   if (const api::Host::State state = readings.host.state(); state != api::Host::UNKNOWN)

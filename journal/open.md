@@ -7,8 +7,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
-1. **A failed save whose file the disk will not remove can resume, and undo later writes,** if the host loses its power before it next reaches the registry. That is against P13 ([saves.md](saves.md#what-the-seeds-found)).
-   The VMs run on before anything lasting says that the file is outdated. To keep them stopped until the disk or the registry has taken that would mend it, at the price of an outage. It has no test.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
@@ -34,7 +32,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
-1. **A `vm label` can exit with 0 and leave no event,** if its machine hears nothing from the members just then. The event is a write of its own, after the labels' ([check-of-0.3.0.md](check-of-0.3.0.md)). It has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends
@@ -46,7 +43,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A drain ends that should go on
 
-1. **A destination whose free frames are scattered can refuse a QEMU guest that fits,** for want of mappings, since `transfer/layout.h` needs whole free blocks ([frames-as-requests.md](frames-as-requests.md#what-is-still-to-do)). It has no test.
+1. **A destination whose free frames are scattered can refuse a QEMU guest that fits,** for want of mappings, since `transfer/layout.h` needs whole free blocks ([frames-as-requests.md](frames-as-requests.md#what-is-still-to-do)). The test is `test_a_destination_whose_free_frames_are_scattered_takes_a_guest_that_fits`.
 1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and loses time before it goes on to another. Only a trial start would tell.
 1. **If a roll's drain with `--commit each` aborts half done, its retry can take the rest to another host,** and the roll ends `incomplete`. The schedule avoids a destination that has failed, and the second move does not know of the first half: `half-done-drain-leaves-a-roll-incomplete`.
 1. **120 migrations at once lose links on a busy machine.** Most links come back, but 2 of the 120 aborted in a run at a load of 135, and their VMs ran on. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
@@ -55,10 +52,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A client waits for too long, or its request fails
 
-1. **A client may wait for up to 5 s on a short path, where P4 allows 1 s,** if clients ask for more than the link carries and the group is too large to stand still for its audit. Its loan is then kept as a last resort ([loan-windows.md](loan-windows.md)). The test is `Patience.KnownDefectALastResortKeepsToTheSecondOfP4Too`.
-1. **If the source's QEMU dies during a loan, its guest has no network until the commit,** since the keeper that has the tap ends with it ([frames-as-requests.md](frames-as-requests.md)). It has no test.
+1. **If a lent guest's keeper dies on the source, the guest has no network until the commit, and loses its memory unless that comes,** against P3. The keeper has the tap, and holds the QEMU that has the private pages ([held-qemu.md](held-qemu.md)). The test is `test_a_lent_guest_outlives_its_process_on_the_source[keeper-a]`.
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
-1. **A connection with a megabyte of writes waiting is closed if the commit comes while it proves that it is open.** The write is not executed ([the entry](busy-pipelines.md)). The test is `Order.KnownDefectNorDoesACommitCloseOneThatIsProvingItself`.
 1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced, and neither has a test.
 1. **On a very busy machine, a way back that falls to 200 kbit/s can keep a client waiting for just over a second.** A loan may take about 0.9 s of that by design. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle` failed in 1 run of 20 at a load of 115, with 1.026 s.
 1. **If a path that was slow from the start is cut within 0.1 s of its recovery, a client waits for up to 1.6 s,** against P4. The source has not yet heard that the long lease was replaced ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `SlowStart.KnownDefectAndOfOneThatComesJustAsThePathRecovers`.

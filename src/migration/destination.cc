@@ -43,6 +43,7 @@ Status Destination::handle(Lane, const Message& message) {
   if (header.has_heartbeat() && pulses_) RETURN_IF_ERROR(pulses_->hear(header.heartbeat()));
   if (is<Building, Receiving>(copy) && header.has_heartbeat()) {
     importer_->hear(header.heartbeat());
+    deliveries_->hear(header.heartbeat(), now());
     borrower_->hear(header.heartbeat());
   }
   if (is<Building>(copy) && header.has_map()) return importer_->install(header.map());
@@ -80,6 +81,7 @@ Status Destination::on_offer(const wire::Offer& offer) {
   }
   table_entries_ = Receiver::table_entries(offer);
   importer_.emplace(*this, protocol_, offer);
+  deliveries_.emplace(host(), offer);
   lander_ = &importer_->lander();
   offered_at_ = now();
   wake(Duty::kWork);
@@ -93,7 +95,14 @@ bool Destination::work() {
   constexpr Duration kDismantlingWait = 2s;
   if (is<Waiting>(protocol_.state().copy)) {
     if (host().dismantling() && now() - offered_at_ <= kDismantlingWait) return false;
+    awaited_template_ = ticket_.refusal.empty() ? deliveries_->awaited() : "";
+    if (!awaited_template_.empty()) {
+      offered_at_ = now();
+      return false;
+    }
+    deliveries_->begin(now());
     tell(Offered{});
+    if (ticket_.disks) disks_fit_ = ticket_.disks->admit(importer_->offer());
     pending_ = importer_->link();
   }
   return pending_ ? consider_offer() : importer_->work();
@@ -104,9 +113,11 @@ bool Destination::consider_offer() {
   wire::Accept accept = *std::exchange(pending_, std::nullopt);
   if (!is<Admitting>(protocol_.state().copy)) return true;
 
-  const Result<bool> reserved = ticket_.refusal.empty()
-                                    ? importer_->admit(*accept.mutable_capacity())
-                                    : error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+  const Result<bool> reserved = [&]() -> Result<bool> {
+    if (!ticket_.refusal.empty()) return error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+    RETURN_IF_ERROR(disks_fit_);
+    return importer_->admit(*accept.mutable_capacity());
+  }();
   if (reserved.ok() && !*reserved) {
     pending_ = std::move(accept);
     return false;
@@ -133,9 +144,13 @@ Status Destination::create_guests() {
   const wire::Offer& offer = importer_->offer();
   for (size_t i = 0; const wire::Offer::Guest& offered : offer.guests()) {
     const Ticket::Guest& known = ticket_.guests[i++];
-    const Result<std::shared_ptr<Vm>> vm =
-        host().create({known.name, known.id, known.epoch, offered.pages(), offered.boot(),
+    Result<std::shared_ptr<Vm>> vm =
+        host().create({known.name, known.id, known.epoch, memory_pages(offered), offered.boot(),
                        Standing::kArriving, &importer_->reservation()});
+    if (vm.ok() && (*vm)->memory().pages() != offered.pages()) {
+      host().destroy(**vm);
+      vm = protocol_error("VM {} has another disk than was offered", known.name);
+    }
     if (!vm.ok()) {
       for (const auto& made : group()) host().destroy(*made);
       return vm.status();
@@ -145,6 +160,7 @@ Status Destination::create_guests() {
     (*vm)->provenance().template_name = known.template_name;
     (*vm)->set_paused(offered.paused());
   }
+  if (ticket_.disks) ticket_.disks->provide(group());
   borrower_.emplace(*this, *importer_);
   pulses_.emplace(*this, protocol_, *importer_, *borrower_);
   tell(Admitted{});
@@ -156,7 +172,9 @@ Status Destination::on_handover(const wire::Handover& handover) {
   for (const wire::Handover::Guest& handed : handover.guests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(handed.guest()));
     if (is<destination_loan::Arriving>(protocol_.loan(guest))) {
-      const Status loaded = group()[guest]->execution().load_state(handed.state());
+      ASSIGN_OR_RETURN(const std::string state,
+                       handed.state_packed() ? unpack_state(handed.state()) : handed.state());
+      const Status loaded = group()[guest]->execution().load_state(state);
       if (!loaded.ok()) return protocol_error("{}", message_of(loaded));
       borrower_->expect(guest, from_wire(handed.replies()));
     }
@@ -182,6 +200,8 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   heartbeat.set_registry_away(registry_away_);
+  if (ticket_.disks && beats()) heartbeat.set_base_arriving(ticket_.disks->take_progress());
+  if (!awaited_template_.empty()) heartbeat.set_awaited_template(awaited_template_);
   for (const GuestIndex guest : mortals()) {
     if (!at_end(protocol_.loan(guest)) && !group()[guest]->execution().ready())
       heartbeat.add_guests_unready(raw(guest));
@@ -287,6 +307,11 @@ uint64_t Destination::idle_frames() const {
   const bool idle = suspended() && is<Building, Receiving>(protocol_.state().copy) &&
                     is<destination_commit::Open>(protocol_.state().commit);
   return idle ? importer_->frames_held() : 0;
+}
+
+std::optional<Delivery> Destination::delivery_of(const TemplateIdentity& identity) const {
+  if (!deliveries_ || importer_->tidy()) return std::nullopt;
+  return deliveries_->of(identity, /*admitted=*/borrower_.has_value(), now());
 }
 
 // What the protocol orders.

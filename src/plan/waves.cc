@@ -14,11 +14,16 @@ namespace {
 // part of the drain's bytes.
 constexpr uint64_t kMostWavesOfAPriority = 16;
 
+// Guests seldom grow by much while a neighbour is serviced, so this part of a host's cap will do.
+constexpr uint64_t kMargin = 10;
+
 // A VM that is called in time must be so.
 constexpr double kUsefulShareOfLink = 0.85;
 constexpr Duration kWaveOverhead = 400ms;
 constexpr int kRoundTripsOfAWave = 10;
 constexpr Duration kCommitTime = 300ms;
+// Its process, its handover and its audit, which among small VMs outweigh the bytes.
+constexpr Duration kTimeOfAVm = 2ms;
 
 int64_t priority_of(const std::string& vm, const Priorities& priorities) {
   const auto found = priorities.find(vm);
@@ -40,78 +45,173 @@ uint64_t shared_bytes(const api::Census& group, const api::Host& host = {}) {
   return need_bytes(group, host) - pages * kPageBytes;
 }
 
-// The sets that need the fewest bytes for each VM come first, since they save the most VMs.
-std::vector<api::Census> cheapest_first(const api::Census& group, Kinship kinship) {
-  std::vector<api::Census> sets;
-  for (const GuestNumbers& kin : kin_of(group, kinship)) sets.push_back(part_of(group, kin));
-  std::ranges::stable_sort(sets, {}, [](const api::Census& set) {
-    return need_bytes(set, api::Host()) / set.guests_size();
-  });
-  return sets;
+// What VMs cost the link for each one that is saved. The cheapest first save the most, but a busy
+// one grows while it waits. So a VM counts for more by what it would add until the deadline.
+class Prices {
+ public:
+  Prices() = default;
+  Prices(const GrowthRates& growth, Duration time) : growth_(growth), seconds_(to_seconds(time)) {}
+
+  // The sets of VMs that share frames.
+  std::vector<api::Census> cheapest_first(const api::Census& group) const {
+    std::multimap<double, api::Census> by_price;
+    for (const GuestNumbers& kin : kin_of(group, Kinship::kTemplate)) {
+      api::Census set = part_of(group, kin);
+      double growth = 0;
+      for (const auto& guest : set.guests()) growth += growth_of(guest);
+      const double price = of(need_bytes(set, api::Host()), growth) / set.guests_size();
+      by_price.emplace(price, std::move(set));
+    }
+    const auto sets = by_price | std::views::values;
+    return {sets.begin(), sets.end()};
+  }
+
+  void append(Leg& leg, const api::Census& set) const {
+    std::multimap<double, std::string> by_price;
+    for (const auto& guest : set.guests())
+      by_price.emplace(of(guest.private_pages() * kPageBytes, growth_of(guest)), guest.name());
+    std::ranges::copy(by_price | std::views::values, std::back_inserter(leg.vms));
+  }
+
+ private:
+  static double of(uint64_t bytes, double growth) {
+    const auto now = static_cast<double>(bytes);
+    return now * now / (now + growth + 1);
+  }
+
+  double growth_of(const api::Census::Guest& guest) const {
+    const auto rate = growth_.find(guest.name());
+    const auto most = static_cast<double>((guest.pages() - guest.private_pages()) * kPageBytes);
+    return rate == growth_.end() ? 0 : std::min(rate->second * seconds_, most);
+  }
+
+  GrowthRates growth_;
+  double seconds_ = 0;
+};
+
+// Each VM counts for as much as the most important of its family.
+Priorities by_family(const api::Census& group, const Priorities& priorities) {
+  Priorities raised;
+  for (const GuestNumbers& family : kin_of(group, Kinship::kFamily)) {
+    int64_t highest = INT64_MIN;
+    for (const int guest : family)
+      highest = std::max(highest, priority_of(group.guests(guest).name(), priorities));
+    for (const int guest : family) raised[group.guests(guest).name()] = highest;
+  }
+  return raised;
 }
 
-void append(Leg& leg, api::Census set) {
-  auto& guests = *set.mutable_guests();
-  std::ranges::stable_sort(guests, {}, &api::Census::Guest::private_pages);
-  for (const auto& guest : guests) leg.vms.push_back(guest.name());
+// VMs that go to one host or not at all.
+using Lots = std::vector<VmNames>;
+
+// The smallest first.
+Lots families_of(const api::Census& group) {
+  std::multimap<uint64_t, VmNames> by_size;
+  for (const GuestNumbers& family : kin_of(group, Kinship::kFamily)) {
+    VmNames vms;
+    uint64_t pages = 0;
+    for (const int guest : family) {
+      vms.insert(group.guests(guest).name());
+      pages += group.guests(guest).private_pages();
+    }
+    by_size.emplace(pages, std::move(vms));
+  }
+  const auto lots = by_size | std::views::values;
+  return {lots.begin(), lots.end()};
 }
+
+Lots singly(const api::Census& group, const Lots& families) {
+  Leg line;
+  for (const VmNames& family : families) Prices().append(line, part_of(group, family));
+  Lots lots;
+  for (const std::string& vm : line.vms) lots.push_back({vm});
+  return lots;
+}
+
+// Hands the VMs of a group out to the hosts that have room, the best host first.
+class Handout {
+ public:
+  Handout(const api::Census& group, const SiteView& site, bool leaves_room)
+      : group_(group), site_(site), leaves_room_(leaves_room) {}
+
+  // Each host takes as many from the front as it can. Returns those that are left.
+  Lots give(Lots lots) {
+    for (size_t host = 0; host < hosts_.size() && !lots.empty(); ++host) {
+      const auto with = [&](size_t count) {
+        VmNames all = taken_[host];
+        for (const VmNames& lot : lots | std::views::take(count))
+          all.insert(lot.begin(), lot.end());
+        return all;
+      };
+      const auto counts = std::views::iota(size_t{1}, lots.size() + 1);
+      const auto count = std::ranges::partition_point(
+                             counts, [&](size_t each) { return fits(with(each), hosts_[host]); }) -
+                         counts.begin();
+      taken_[host] = with(static_cast<size_t>(count));
+      lots.erase(lots.begin(), lots.begin() + static_cast<ptrdiff_t>(count));
+    }
+    return lots;
+  }
+
+  std::vector<Leg> legs() const {
+    std::vector<Leg> legs;
+    for (size_t host = 0; host < hosts_.size(); ++host) {
+      const VmNames& vms = taken_[host];
+      if (!vms.empty()) legs.push_back({hosts_[host].name(), {vms.begin(), vms.end()}});
+    }
+    return legs;
+  }
+
+ private:
+  bool fits(const VmNames& vms, const api::Host& host) const {
+    const api::Census part = part_of(group_, vms);
+    const Headroom left = headroom_with(part, host);
+    const bool cramped = left.is_tight() && left.spare_bytes < host.memory_cap_bytes() / kMargin;
+    return assess(part, host).fits() && !(leaves_room_ && cramped) &&
+           site_.rules().why_barred(site_.bindings_of(part), host.name()).empty();
+  }
+
+  const api::Census& group_;
+  const SiteView& site_;
+  const bool leaves_room_;
+  const std::vector<api::Host> hosts_ = site_.open_to(group_, SiteView::Refusal::kOfTheWhole);
+  std::vector<VmNames> taken_{hosts_.size()};
+};
 
 }  // namespace
 
 std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& priorities,
-                                 const SiteView& site) {
-  const std::vector<api::Host> hosts = site.open_to(group, SiteView::Refusal::kOfTheWhole);
-  std::vector<VmNames> taken(hosts.size());
-  // Gives the first host that has room as many of `vms` as it can take, if that is at least
-  // `least`.
-  const auto put = [&](std::vector<std::string>& vms, size_t least) {
-    for (size_t i = 0; i < hosts.size() && !vms.empty(); ++i) {
-      const auto fits = [&](size_t count) {
-        VmNames all = taken[i];
-        all.insert(vms.begin(), vms.begin() + count);
-        const api::Census part = part_of(group, all);
-        return assess(part, hosts[i]).fits() &&
-               site.rules().why_barred(site.bindings_of(part), hosts[i].name()).empty();
-      };
-      if (least > vms.size() || !fits(least)) continue;
-      const auto counts = std::views::iota(least, vms.size() + 1);
-      const size_t count = *std::ranges::prev(std::ranges::partition_point(counts, fits));
-      taken[i].insert(vms.begin(), vms.begin() + count);
-      vms.erase(vms.begin(), vms.begin() + count);
-    }
-  };
-  for (const VmNames& level : by_priority(group, priorities) | std::views::values) {
-    for (api::Census& set : cheapest_first(part_of(group, level), Kinship::kTemplate)) {
-      Leg kin;
-      append(kin, std::move(set));
-      put(kin.vms, kin.vms.size());
-      put(kin.vms, 1);
+                                 const SiteView& site, bool rest_is_safe) {
+  Handout handout(group, site, rest_is_safe);
+  const auto levels = by_priority(group, rest_is_safe ? by_family(group, priorities) : priorities);
+  for (const VmNames& level : levels | std::views::values) {
+    for (const api::Census& set : Prices().cheapest_first(part_of(group, level))) {
+      if (handout.give({names_in(set)}).empty()) continue;
+      const Lots left = handout.give(families_of(set));
+      if (!rest_is_safe) handout.give(singly(set, left));
     }
   }
-  std::vector<Leg> legs;
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    if (!taken[i].empty()) legs.push_back({hosts[i].name(), {taken[i].begin(), taken[i].end()}});
-  }
-  return legs;
+  return handout.legs();
 }
 
 std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,
-                                const Priorities& priorities) {
+                                const api::DrainOrder& order, const GrowthRates& growth) {
+  const Prices prices(growth, order.deadline_ms() * 1ms);
   const uint64_t most_shared = need_bytes(group, api::Host()) / kMostWavesOfAPriority;
   std::vector<Leg> waves;
-  for (const VmNames& level : by_priority(group, priorities) | std::views::values) {
+  for (const VmNames& level : by_priority(group, order.priorities()) | std::views::values) {
     for (const Leg& leg : legs) {
       VmNames vms(leg.vms.begin(), leg.vms.end());
       std::erase_if(vms, [&](const std::string& vm) { return !level.contains(vm); });
       std::optional<uint64_t> shared;  // By the wave that is being filled.
-      for (api::Census& set : cheapest_first(part_of(group, vms), Kinship::kTemplate)) {
+      for (const api::Census& set : prices.cheapest_first(part_of(group, vms))) {
         if (!shared || *shared + shared_bytes(set) > most_shared) {
           waves.push_back({.host = leg.host, .tight = leg.tight, .only_choice = leg.only_choice});
           shared = 0;
         }
         *shared += shared_bytes(set);
         waves.back().need_bytes += need_bytes(set, api::Host());
-        append(waves.back(), std::move(set));
+        prices.append(waves.back(), set);
       }
     }
   }
@@ -144,8 +244,7 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
   return loads;
 }
 
-VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
-                const std::map<std::string, double>& growth) {
+VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthRates& growth) {
   VmNames vms;
   double left_s = to_seconds(time);
   for (const WaveLoad& wave : waves) {
@@ -158,6 +257,7 @@ VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
     send(wave.shared_bytes);
     for (const auto& [vm, bytes] : wave.vms) {
       send(bytes);
+      left_s -= to_seconds(kTimeOfAVm);
       if (const auto rate = growth.find(vm); rate != growth.end())
         send(static_cast<uint64_t>(rate->second *
                                    std::min(to_seconds(time) - left_s, to_seconds(time))));

@@ -6,10 +6,10 @@
 #include <set>
 
 #include "agent/disks/vm_disks.h"
-#include "agent/migrations/arrived.h"
 #include "agent/migrations/migration_options.h"
 #include "agent/vms/quarantine.h"
 #include "migration/policy/wave_planner.h"
+#include "registry/records/evidence.h"
 #include "registry/records/validation.h"
 
 namespace caravan {

@@ -170,7 +170,7 @@ void FrameStore::release(FrameId frame) {
 
 std::optional<uint32_t> FrameStore::count_pins_unlocked(FrameId frame, int more) {
   const std::atomic_ref word = pins(frame);
-  for (uint32_t seen = kReferenced + (more < 0 ? 1 : 0); (seen & kReferenced) != 0;) {
+  for (uint32_t seen = word.load(std::memory_order_relaxed); (seen & kReferenced) != 0;) {
     if (word.compare_exchange_weak(seen, seen + more)) return seen + more - kReferenced;
   }
   return std::nullopt;

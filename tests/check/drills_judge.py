@@ -386,6 +386,9 @@ def greedy(saw, _):
     yield 30, saw.share_of_limit < 1.1
 
 
+JUDGES["many_writers"] = JUDGES["greedy"]
+
+
 def judge(record):
     history = churn_judge.History(record)
     for name in (

@@ -236,7 +236,7 @@ def garbage(stage):
     }
 
 
-def greedy(stage):
+def greedy(stage, clients=(2, 50), rates=(3, 5, 20)):
     """Clients ask for more than the drain's link carries, while another only pings."""
     vm, rng, waits = stage.vm(clients=False), stage.rng, [0]
     ip, port = vm.address.split(":")
@@ -247,7 +247,7 @@ def greedy(stage):
             "-p",
             port,
             "-c",
-            str(rng.choice((2, 50))),
+            str(rng.choice(clients)),
             "-P",
             "16",
             "-n",
@@ -256,7 +256,7 @@ def greedy(stage):
         load = subprocess.Popen(["redis-benchmark", *flags, *words], stdout=subprocess.DEVNULL)
         stage.healing.callback(load.wait)
         stage.healing.callback(load.kill)
-    mode, mbit = rng.choice((*MODES, *["postcopy"] * 4)), rng.choice((3, 5, 20))
+    mode, mbit = rng.choice((*MODES, *["postcopy"] * 4)), rng.choice(rates)
     id, start = stage.begin(vm, mode=mode, mbit=mbit), now()
     while now() < start + 100 and stage.status(id).get("state") not in FINAL:
         for _ in range(10):
@@ -270,6 +270,10 @@ def greedy(stage):
         "wait": max(waits),
         "share_of_limit": status["wire_bytes"] * 8 / status["seconds"] / (mbit * 1e6),
     }
+
+
+def many_writers(stage):
+    return greedy(stage, clients=[160], rates=[3])
 
 
 def vanished(stage):
@@ -425,6 +429,7 @@ DRILLS = (
     crowd,
     garbage,
     greedy,
+    many_writers,
     vanished,
     instant,
     slowed,

@@ -197,6 +197,7 @@ CASES = {
         (57, dict(broken=["v1"])),
     ],
 }
+CASES["many_writers"] = CASES["greedy"]
 for name, promise in KEEP_ALL.items():
     CASES[name] = [
         dict(lost=[], disorder=[], executed=[], missing=[], untrue=[], hung=[]),

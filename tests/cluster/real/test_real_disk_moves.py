@@ -181,3 +181,27 @@ def test_a_destination_without_room_for_the_disk_refuses_or_aborts(cloud):
         status = cloud.outcome(migration)
         assert status["state"] == "aborted" and "disk of VM db" in status["reason"]
         wait_until(lambda: not list(state.glob("b.vms/*")), "its folder to go")
+
+
+@pytest.mark.thorough
+@pytest.mark.parametrize(
+    "words",
+    [
+        ("fleet", "roll"),
+        ("fleet", "roll", "--to-disk"),
+        ("drain", "a", "--deadline", "60s"),
+        ("drain", "a", "--split"),
+    ],
+    ids=" ".join,
+)
+def test_every_kind_of_drain_takes_running_and_stopped_disks(cloud, words):
+    cloud.add_host("b")
+    with Ledger(Machine(cloud, "off")) as stopped:
+        stopped.hang_up()
+        cloud.cli("vm", "stop", "--force", "off")
+    with Ledger(Machine(cloud, "db")):
+        cloud.cli(*words)
+    vms = cloud.vms()
+    assert {name: vm["state"] for name, vm in vms.items()} == {"db": "running", "off": "stopped"}
+    assert words[0] == "fleet" or {vm["host"] for vm in vms.values()} == {"b"}
+    stopped.assert_kept()

@@ -142,16 +142,23 @@ void Differ::find_ancestors(const wire::Pages& list, int every, Ancestors& ances
   }
 }
 
-bool Differ::is_worth_trying(const wire::Pages& list, std::span<const std::byte> pages) const {
+// A sample takes frames_lock. So where pages keep being wholly new, only one list in many has one.
+bool Differ::is_worth_trying(const wire::Pages& list, std::span<const std::byte> pages) {
+  constexpr uint32_t kMissesToBelieve = 64;
+  constexpr uint32_t kListsForASample = 16;
   if (sent_pages_.watches(GuestIndex{list.guest()})) return true;
+  if (misses_ >= kMissesToBelieve && misses_++ % kListsForASample != 0) return false;
   Ancestors samples(store_);
   find_ancestors(list, kSampleEvery, samples);
   for (size_t i = 0; i < samples.frames.size(); ++i) {
     if (samples.frames[i] != kZeroFrame &&
         resembles(page_in(pages, i / kAncestorsOfAPage * kSampleEvery),
-                  store_.arena().read(samples.frames[i])))
+                  store_.arena().read(samples.frames[i]))) {
+      misses_ = 0;
       return true;
+    }
   }
+  if (!samples.bases.empty() && misses_ < kMissesToBelieve) ++misses_;
   return false;
 }
 

@@ -77,7 +77,7 @@ class Differ {
       REQUIRES(frames_lock);
   // Of every so manieth page.
   void find_ancestors(const wire::Pages& list, int every, Ancestors& ancestors) const;
-  bool is_worth_trying(const wire::Pages& list, std::span<const std::byte> pages) const;
+  bool is_worth_trying(const wire::Pages& list, std::span<const std::byte> pages);
   // Takes the list's pages from the front of `pages`, and returns the end of what it has made.
   std::byte* shrink(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> pages,
                     std::byte* out, wire::Frames::Differences& differences);
@@ -89,6 +89,7 @@ class Differ {
   std::optional<Kin> kin_;  // If the destination keeps their shares, or has been asked to.
   SentPages sent_pages_;
   std::atomic<bool> shares_landed_ = false;
+  std::atomic<uint32_t> misses_ = 0;  // Lists in a row that had ancestors, and were not like them.
   std::atomic<uint64_t> bytes_spared_ = 0;
 };
 

@@ -15,6 +15,7 @@ bool SentPages::pays() const {
 
 void SentPages::watch(GuestIndex guest) {
   const MutexLock lock(mutex_);
+  has_watched_ = true;
   if (pays()) copies_.try_emplace(guest);
 }
 
@@ -26,6 +27,7 @@ void SentPages::forget(GuestIndex guest) {
 }
 
 bool SentPages::watches(GuestIndex guest) const {
+  if (!has_watched_) return false;
   const MutexLock lock(mutex_);
   return copies_.contains(guest);
 }

@@ -7,6 +7,7 @@
 // landed, and is filled again only once every message that names it has.
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <map>
 #include <optional>
@@ -55,7 +56,8 @@ class SentPages {
   std::optional<uint32_t> take_slot() REQUIRES(mutex_);
   void release(const Copy& copy) REQUIRES(mutex_) { released_.push_back(copy); }
 
-  mutable Mutex mutex_;  // No other lock is taken while it is held.
+  std::atomic<bool> has_watched_ = false;  // Until then the streams take no lock here.
+  mutable Mutex mutex_;                    // No other lock is taken while it is held.
   std::map<GuestIndex, std::map<PageNumber, Copy>> copies_ GUARDED_BY(mutex_);
   std::deque<std::array<std::byte, kPageBytes>> slots_ GUARDED_BY(mutex_);
   std::deque<Copy> released_ GUARDED_BY(mutex_);

@@ -76,7 +76,7 @@ bool Differ::forks_resemble_their_kin(const Group& group) const {
   for (uint32_t probe = 0; !kin_->empty() && probe < kProbes && samples < kSamples; ++probe) {
     const GuestIndex guest{static_cast<uint32_t>(to_range(mix(probe, 1), group.size()))};
     const GuestMemory& memory = group[guest]->memory();
-    const PageNumber page{static_cast<uint32_t>(to_range(mix(probe, 2), memory.pages()))};
+    const PageNumber page{static_cast<uint32_t>(to_range(mix(probe, 2), memory.memory_pages()))};
     Pins base(store_);
     {
       const FramesLocked locked(store_);

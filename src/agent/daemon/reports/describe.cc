@@ -23,6 +23,17 @@ void describe_save(const SaveNote& note, api::Vm& description) {
   description.set_has_save(true);
 }
 
+void describe_power(const Vm& vm, api::Vm& description) {
+  if (vm.powered_off()) {
+    description.set_state(api::Vm::STOPPED);
+  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFull) {
+    description.set_state(api::Vm::PAUSED);
+    description.set_note("its host's disk is full; it goes on once the state folder has room");
+  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFailed) {
+    description.set_note("its host's disk has lost writes; mend that, and `caravan vm reboot` it");
+  }
+}
+
 api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) REQUIRES(host_lock) {
   api::Vm description;
   description.set_name(vm.name());
@@ -38,6 +49,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
     description.set_state(api::Vm::UNKNOWN);
     description.set_note("its memory is whole, and it waits for a process; see its agent's log");
   }
+  if (vm.disk() != nullptr) describe_power(vm, description);
   if (vm.saved) describe_save(*vm.saved, description);
   if (is_quarantined(vm) || vm.activity == Activity::kReviving) {
     description.set_state(api::Vm::UNKNOWN);
@@ -55,6 +67,9 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
       if ((*outbound)->dry_run()) description.clear_migration();  // No command could find it.
     }
   }
+  // Until it is taken over, it answers only at its address on the source.
+  if (vm.observer != nullptr && vm.metadata().standing == Standing::kInDoubt)
+    description.clear_address();
   if (const auto own = vm.instance().own_address()) description.set_address(own->to_string());
   return description;
 }
@@ -123,7 +138,7 @@ api::Host describe_host(const Host& host) {
     description.add_vms_set_aside(vm->name());
   for (const auto& [name, vm] : host.hypervisor.vms()) {
     if (!vm->is<copy_state::Saved>())
-      description.set_vm_pages(description.vm_pages() + vm->memory().pages());
+      description.set_vm_pages(description.vm_pages() + vm->memory().memory_pages());
   }
   description.set_pid(::getpid());
   return description;

@@ -7,6 +7,8 @@
 #include <csignal>
 #include <iostream>
 
+#include "hypervisor/qemu/keeper/drive.h"
+#include "hypervisor/qemu/keeper/identity.h"
 #include "hypervisor/qemu/keeper/pager.h"
 #include "hypervisor/qemu/keeper/port.h"
 #include "hypervisor/qemu/keeper/shell.h"
@@ -37,11 +39,16 @@ class Keeper {
         port_(control_, *region.queue(), annex_->address, agent_, std::move(uplink)) {}
 
   Status live() {
+    if (boot_.machine.has_disk()) {
+      RETURN_IF_ERROR(await_disk());
+      ASSIGN_OR_RETURN(drive_, Drive::open(region_, agent_, boot_));
+    }
+    if (annex_->drive.stays_off) return stay_off();
     RETURN_IF_ERROR(start(engine_));
     publish(engine_);
     control_.booted = true;
     agent_.ring();
-    while (true) {
+    while (!annex_->drive.stays_off) {
       if (!engine_.state) engine_.loans_abandoned = annex_->loans_abandoned;
       show_readiness();
       // Frames arrive without a ring. They are mapped as soon as they can be, to keep that out of
@@ -58,10 +65,12 @@ class Keeper {
       } else {
         RETURN_IF_ERROR(attend(kNever));
         // Checkpoints replace the pages of a guest that is away.
-        if (!engine_.pager->on_trial() && !is_outdated())
-          RETURN_IF_ERROR(engine_.pager->catch_up());
+        if (engine_.pager->on_trial() || is_outdated() || engine_.qemu->has_died()) continue;
+        const Status caught_up = engine_.pager->catch_up();
+        if (absl::IsCancelled(caught_up) || !engine_.qemu->has_died()) RETURN_IF_ERROR(caught_up);
       }
     }
+    return stay_off();
   }
 
   // Frames that came for the guest during its move may still have to follow it.
@@ -73,19 +82,56 @@ class Keeper {
   }
 
  private:
-  bool may_run() const {
-    return !control_.gate.closing() && Clock::now() < control_.lease_end.load();
+  // The pages of a guest that is arriving can land before its base has, so its group need not wait.
+  Status await_disk() {
+    while (!annex_->drive.inserted) RETURN_IF_ERROR(attend(kNever));
+    while (annex_->drive.provisional && !Drive::has_base(annex_->drive)) {
+      annex_->qemu_pid = ::getpid();
+      if (!control_.booted.exchange(true)) agent_.ring();
+      RETURN_IF_ERROR(attend(Clock::now() + 20ms));
+    }
+    return ok();
   }
+
+  // It only answers the agent, so that a VM which is stopped can move like any other.
+  Status stay_off() {
+    annex_->qemu_pid = ::getpid();
+    engine_ = {};
+    drive_.reset();
+    control_.prepared = control_.booted = true;
+    while (true) {
+      annex_->ready_for = annex_->loans_abandoned + 1;
+      if (const uint64_t number = annex_->to_load; annex_->loaded.exchange(number) != number)
+        agent_.ring();
+      RETURN_IF_ERROR(attend(kNever));
+    }
+  }
+
+  bool may_run() const {
+    return !control_.gate.closing() && Clock::now() < control_.lease_end.load() &&
+           !annex_->drive.stays_off;
+  }
+
+  // By its firmware, so that there is no state to load.
+  bool boots() const { return annex_->drive.boots && annex_.state().empty(); }
 
   Status start(Engine& engine) {
     engine.loans_abandoned = annex_->loans_abandoned;
     ASSIGN_OR_RETURN(const Fd frames,
                      open_file(fmt::format("/proc/self/fd/{}", int{kFramesFd}), O_RDONLY));
     const auto await = [this](int fd) {
-      for (bool ready = false; !ready;) RETURN_IF_ERROR(attend(kNever, fd, &ready));
+      for (bool ready = false; !ready;) {
+        // Nothing stirs when a QEMU dies that is held.
+        const Qemu* const held =
+            engine_.qemu && engine_.qemu->held() ? engine_.qemu.get() : nullptr;
+        RETURN_IF_ERROR(attend(held != nullptr ? Clock::now() + 20ms : kNever, fd, &ready));
+        if (!ready && held != nullptr && held->has_died()) return engine_.qemu->exited();
+      }
       return ok();
     };
-    ASSIGN_OR_RETURN(engine.qemu, Qemu::stand_by(boot_.machine, frames, await));
+    const Fittings fittings = drive_ ? drive_->fittings() : Fittings{};
+    ASSIGN_OR_RETURN(engine.qemu, boots() ? Qemu::boot(boot_.machine, frames, await, fittings)
+                                          : Qemu::stand_by(boot_.machine, frames, await, fittings));
     ASSIGN_OR_RETURN(Ram ram, Ram::of(*engine.qemu, boot_.machine.ram_pages));
     engine.pager =
         std::make_unique<Pager>(region_, arena_, agent_, std::move(ram), boot_.machine.ram_pages);
@@ -96,6 +142,7 @@ class Keeper {
   void publish(const Engine& engine) {
     annex_->ram_address = engine.pager->ram().address();
     annex_->qemu_pid = engine.qemu->pid();
+    annex_->held = false;
   }
 
   // A guest that has just arrived takes a whole processor to fault its pages in, and under TCG to
@@ -130,7 +177,7 @@ class Keeper {
   Status try_state() {
     const uint64_t number = annex_->to_load;
     const std::string state(annex_.state());
-    if (number == 0 || number != annex_->to_load) return ok();
+    if (number == 0 || number != annex_->to_load || annex_->drive.stays_off) return ok();
     trying_ = number;
     const Status loaded = load(number, state);
     trying_.reset();
@@ -183,24 +230,30 @@ class Keeper {
   // new one, which shares the pages with the clone. If anything fails, it stays with the old one,
   // which still has them all.
   Status follow_fork() {
-    constexpr Duration kLongestWait = 10s;
+    const Status moved = replace_qemu(/*patience=*/10s);
+    if (moved.ok() || absl::IsCancelled(moved)) return moved;
+    std::cerr << fmt::format("A VM keeps its own copies of what it shared with its clone: {}\n",
+                             message_of(moved));
+    annex_->forked = false;
+    engine_.pager->take_copies();
+    return ok();
+  }
+
+  // With the guest's private pages and its last state. If it fails, the old one stays.
+  Status replace_qemu(Duration patience) {
     Engine old = std::exchange(engine_, {});
-    give_up_at_ = Clock::now() + kLongestWait;
+    give_up_at_ = Clock::now() + patience;
     Status moved = start(engine_);
     if (moved.ok()) moved = map(&old.pager->ram());
-    give_up_at_ = Clock::now() + kLongestWait;
+    give_up_at_ = Clock::now() + patience;
     if (moved.ok()) moved = load(annex_.state_number(), annex_.state());
     give_up_at_ = kNever;
-    if (absl::IsCancelled(moved)) return moved;
-    if (moved.ok()) {
-      publish(engine_);
-      retired_ = std::move(old);
-    } else {
-      std::cerr << fmt::format("A VM keeps its own copies of what it shared with its clone: {}\n",
-                               message_of(moved));
-      annex_->forked = false;
+    if (!moved.ok()) {
       engine_ = std::move(old);
+      return moved;
     }
+    publish(engine_);
+    retired_ = std::move(old);
     engine_.pager->take_copies();
     return ok();
   }
@@ -213,12 +266,17 @@ class Keeper {
     if (!is_abandoned() || absl::IsCancelled(ran)) return ran;
     serving_ = running_ = false;
     engine_.qemu->freeze();
+    if (drive_) drive_->enter(DiskGate::Phase::kStopped);
     return ok();
   }
 
   Status run() {
-    if (!engine_.state) RETURN_IF_ERROR(load(annex_.state_number(), annex_.state()));
-    if (engine_.state != annex_.state_number()) RETURN_IF_ERROR(follow_checkpoints());
+    if (!engine_.qemu->let_go()) RETURN_IF_ERROR(replace_qemu(/*patience=*/10min));
+    annex_->held = false;
+    if (!boots()) {
+      if (!engine_.state) RETURN_IF_ERROR(load(annex_.state_number(), annex_.state()));
+      if (engine_.state != annex_.state_number()) RETURN_IF_ERROR(follow_checkpoints());
+    }
     if (annex_->forked) RETURN_IF_ERROR(follow_fork());
     if (engine_.pager->on_trial()) {
       constexpr uint64_t kWarmUpSteps = 100;
@@ -226,28 +284,35 @@ class Keeper {
       engine_.pager->take_copies();
     }
     serving_ = true;
+    if (drive_) RETURN_IF_ERROR(drive_->resume());
     RETURN_IF_ERROR(make_up_for_stop());
     RETURN_IF_ERROR(engine_.qemu->call("cont").status());
     running_ = true;
     counted_until_ = Clock::now();
     retired_ = {};
     if (!control_.prepared) {
-      RETURN_IF_ERROR(introduce());
+      RETURN_IF_ERROR(drive_ ? introduce_by_agent() : introduce_by_console());
       control_.prepared = true;
       agent_.ring();
     }
     constexpr Duration kCountStepsEvery = 100ms;
     while (may_run()) {
       RETURN_IF_ERROR(attend(std::min(Clock::now() + kCountStepsEvery, control_.lease_end.load())));
+      if (drive_) RETURN_IF_ERROR(drive_->tend(*engine_.qemu, Clock::now()));
     }
 
     running_ = false;
     serve_at_ = Clock::now();  // It cannot stop while a write waits at the throttle.
+    if (drive_) drive_->enter(DiskGate::Phase::kStopping);
     ASSIGN_OR_RETURN(const std::string devices, engine_.qemu->stop());
+    if (drive_) drive_->enter(DiskGate::Phase::kStopped);
     serving_ = false;
     port_.take_from_guest(engine_.qemu->network());
     RETURN_IF_ERROR(engine_.pager->leave());
-    return save(devices);
+    RETURN_IF_ERROR(save(devices));
+    // One that is on loan here has a copy at home.
+    if (!annex_->on_loan) annex_->held = engine_.qemu->hold();
+    return ok();
   }
 
   // QEMU's clock stands still with the guest, so it is put forward. Linux takes a leap of 20 s for
@@ -277,7 +342,23 @@ class Keeper {
 
   // A new VM wakes up with its origin's address, clock and secrets. It stays off the network until
   // it has been given its own.
-  Status introduce() {
+  Status introduce_by_agent() {
+    if (!boots()) {
+      GuestAgent guest(engine_.qemu->guest_agent(), [this](int fd, Instant until) -> Result<bool> {
+        bool ready = false;
+        RETURN_IF_ERROR(attend(std::min(until, Clock::now() + 100ms), fd, &ready));
+        RETURN_IF_ERROR(drive_->check_room());
+        return ready;
+      });
+      ASSIGN_OR_RETURN(const Endpoint address,
+                       give_identity(guest, annex_->drive.name.str(), drive_->mac(), boot_.init));
+      annex_->address = address.pack();
+    }
+    port_.expect(drive_->mac());
+    return ok();
+  }
+
+  Status introduce_by_console() {
     ASSIGN_OR_RETURN(const std::string inherited, mac_of_card());
     Shell shell(annex_->printed, to_type_, [this](Instant until) { return attend(until); });
     RETURN_IF_ERROR(shell.renew(fresh_mac(), /*is_fork=*/!annex_.state().empty()));
@@ -382,6 +463,7 @@ class Keeper {
   const Doorbell agent_{Fd(kAgentDoorbellFd)};
   Watch watch_;
   Port port_;
+  std::unique_ptr<Drive> drive_;  // Null if it has no disk.
   Engine engine_;
   Engine retired_;  // It takes a while to die, so the guest runs first.
 

@@ -109,6 +109,9 @@ The independent checks, testers and reviews that the entries name were AI models
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
 | [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |
 | [lineage.md](lineage.md) | Private pages cross as differences from their template |
+| [more-bases.md](more-bases.md) | Differences from a fork's parent, the last sending and the last checkpoint, on real guests too |
+| [one-template-from-many.md](one-template-from-many.md) | Sources that bring one template at once |
+| [splits-in-batches.md](splits-in-batches.md) | Why guests that split fast lost work, with or without a drain |
 | [differences.md](differences.md) | Small writes go back as lines |
 | [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
 | [catalogue.md](catalogue.md) | Reads from a member's memory, and writes in batches |

@@ -55,7 +55,12 @@ These are single runs of `bench/clients` on a busy machine, in requests a second
 
 A script gave up pipelines of up to 8 MB at a frozen, paused or running VM, with three sizes of segment, and then wrote again. The later value stayed in all 239 rounds.
 
-## What is left
+## A reply that has begun
 
-A reply that has begun cannot become `MOVED`. None begins once the VM has leave, but a connection whose proof spans the leave and the commit is closed, with its write not executed.
-That takes a megabyte of waiting requests on one connection, and another writer of the same page. The test is `Order.KnownDefectNorDoesACommitCloseOneThatIsProvingItself`.
+It cannot become `MOVED`. None began once the VM had leave, but a connection whose proof spanned the leave and the commit was closed, against the promise that the end of a loan breaks no request.
+
+TCP's urgent byte would be a proof that is no part of a reply, but a second one turns the first into data, and proxies do the same. To keep each reply's last byte back does not cover a connection's first request.
+So the move waits instead. Before the audit's last word, or before a stop without a loan, the source has the guest begin no more such replies, and waits for those that it has begun (`RequestQueue::is_ready_to_move`).
+A client that acknowledges no byte for half a second is not waited for, as other writers do not wait for it either.
+
+The tests are `Order.AMoveIsToldToWaitForOneThatIsProvingItself`, `Loan.GetsNoLeaveWhileAReplyHasBegun` and `WithoutLoan.AGuestIsNotStoppedWhileAReplyHasBegun`.

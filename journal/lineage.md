@@ -44,4 +44,4 @@ These are three runs each, in turn, on a quiet machine of 32 cores at 1 Gbit/s, 
 **The new rule for packing gained next to nothing.** `packed` at 1/32 took 7.0 to 7.2 s and sent 766 to 793 MiB, against 7.2 to 7.3 s and 786 to 807 MiB in 0.2.0. The image's ratio allows about 545 MiB.
 So messages that go whole were not the main cause, as we had guessed. Pages that are sent again are the next suspect.
 
-Real Redis and PostgreSQL guests have not been measured. Sources that bring one template at once still each send it.
+Later entries have [the other bases and real guests](more-bases.md), [the lost work](splits-in-batches.md), [packing](compression.md#going-deeper) and [sources that bring one template at once](one-template-from-many.md).

@@ -38,4 +38,31 @@ It slows those clients to the link's rate, and ends only if a guest has had no a
 
 The case has not been run at its real size, which is `bench/clients readers`. We ran it on a busy machine with 8 VMs of 512 MiB at 200 Mbit/s, in a build whose audit was slowed and reckoned too long for a stop. Clients asked for 6.5 times the link.
 Without the last resort the drain lent its VMs again 621 times, and had not ended at 30 s. With it, two runs committed in 5.2 s after 12 such loans. Their longest waits were 835 and 874 ms, and `stall_ms` said 803 and 832.
-Only `Patience.*` tests this in CI, since no simulated group is large enough.
+
+## That last resort broke P4
+
+It let a client wait for 3 s and a lease, where P4 allows 1 s. Clients that keep more than a second of the link waiting cannot be served on any loan within P4, so the way out must be a stop.
+
+| option | why, or why not |
+| --- | --- |
+| Answer reads from the source's copy | It has every acknowledged write. But that executes the guest on two hosts, and no real guest can do it. |
+| Keep shared frames' hashes from one loan to the next | The stop would be a tenth of a second. But P1 takes both sides as at the handover. |
+| **Measure the audit** | Chosen. The planner's 1.5 million pages a second is for a host with few processors to spare. |
+
+A last resort now ends after P4's 0.8 s like any loan, and is only spared the early end at 20 ms. Either its audit is over by then, or it has shown how fast the audit goes, and the stop is reckoned by that.
+A group that can neither be audited within 0.8 s of its clients' patience nor stand still for 4.8 s aborts after a minute, and the reason names `--max-stall`.
+
+## On a quiet machine
+
+These are three runs of `bench/clients` at 0fcf5ffe, on 32 cores. `readers` is the case above at its real size, 40 VMs of 4 GiB with a floor of 7.2 s.
+
+| | now | goal |
+| --- | --- | --- |
+| `readers`: seconds; the longest wait | 9.6 to 9.9; 820 to 842 ms | 14.4; 1 s |
+| 30,000 page writes a second across a commit: the longest wait, with none closed | 48 to 65 ms | 100 ms |
+| One lent pipeline, requests a second | 314,000 to 355,000 | 300,000 |
+| The same at 10 ms | 58,000 to 63,000 | 60,000 |
+| One lent client without a pipeline | **2,040 to 2,260** | 5,000 |
+
+The last misses its goal. That machine wakes a thread slowly: the same client gets 8,500 at rest, where the goal was set beside 23,600. A request at rest takes two wakes, and on loan ten, which is about the ratio that we see.
+Two of the ten hand a guest's ring on to a stream's thread, and could go if the stream listened for it. Only spinning would spare the others.

@@ -42,12 +42,6 @@ void Packer::list_undone(const Selection& selection, wire::Frames& frames, Pins&
 }
 
 bool Packer::pack(Selection& selection, Message& message) {
-  const bool clean = copy(selection, message);
-  differ_.shrink(*message.header.mutable_frames(), message.payload);
-  return clean;
-}
-
-bool Packer::copy(Selection& selection, Message& message) {
   message.clear();
   wire::Frames& frames = *message.header.mutable_frames();
   frames.set_stamp(selection.stamp);
@@ -76,6 +70,7 @@ bool Packer::copy(Selection& selection, Message& message) {
     pages.copy_to(message.payload.pages(shares.size(), pages.size()));
     copy_from(undone, shares.size() + pages.size());
   });
+  differ_.shrink(frames, message.payload);
   return !pages.failed();
 }
 
@@ -88,15 +83,7 @@ bool Packer::pack_queued(Message& message) {
   std::shared_ptr<Selection> selection = std::move(queue_.front());
   queue_.pop_front();
   lock.unlock();
-  // To look for differences takes frames_lock. Where there have long been none, few messages do.
-  constexpr uint32_t kPatience = 64;
-  constexpr uint32_t kSampleEvery = 16;
-  const uint32_t misses = unshrunk_++;
-  const bool looks = misses < kPatience || misses % kSampleEvery == 0;
-  if (looks ? pack(*selection, message) : copy(*selection, message)) {
-    if (!message.header.frames().differences().empty()) unshrunk_ = 0;
-    return true;
-  }
+  if (pack(*selection, message)) return true;
   lock.lock();
   queue_.push_front(std::move(selection));
   return false;

@@ -56,7 +56,6 @@ class Packer {
   uint64_t shares_packed() const { return shares_packed_; }
 
  private:
-  bool copy(Selection& selection, Message& message);
   void list_shares(const Selection& selection, wire::Frames& frames, Pins& pins) const;
   void list_undone(const Selection& selection, wire::Frames& frames, Pins& pins) const;
 
@@ -66,7 +65,6 @@ class Packer {
   const ShareMap& shares_;
   Differ differ_{store_, shares_};
   std::atomic<uint64_t> shares_packed_ = 0;
-  std::atomic<uint32_t> unshrunk_ = 0;  // Queued messages in a row that had no differences.
 
   mutable Mutex mutex_;  // No other lock is taken while it is held.
   std::deque<std::shared_ptr<Selection>> queue_ GUARDED_BY(mutex_);

@@ -7,6 +7,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
+1. **A shutdown does not save a copy in quarantine,** which may be its VM's only one. A drain says that such a host must not be switched off, but `reboot` asks nobody. The test is `test_a_shutdown_saves_a_copy_in_quarantine_that_is_the_only_one`.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
@@ -62,7 +63,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **At 10,000 hosts, an overload of the registry can sustain itself.** A wave of 1,000 drains overloaded the members for over two minutes. A restart of all agents took 77 s, and gave up 3,140 live hosts for a while, since a host that waits dials the next member too
    ([catalogue.md](catalogue.md#what-stands-in-the-way)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
-1. **`touching` keeps 63% of its work, where the goal is 95%.** Each of its writes splits a frame and waits for the agent, which we suspect and have not traced ([lineage.md](lineage.md)). Only its benchmark shows it.
+1. **One client without a pipeline gets 2,100 requests a second from a lent VM, where the goal is 5,000,** and `counters` takes 1.06 times its floor, where the goal is 1.05 ([loan-windows.md](loan-windows.md), [more-bases.md](more-bases.md)). Only their benchmarks show them.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "agent/disks/vm_disks.h"
+#include "base/batches.h"
 
 namespace caravan {
 namespace {
@@ -53,9 +54,35 @@ Status start(Host& host, const Vm& meant) REQUIRES(host_lock) {
 
 }  // namespace
 
+Status check_disks_are_current(Host& host, std::span<const std::shared_ptr<Vm>> vms) {
+  std::vector<records::Vm> stopped;
+  for (const auto& vm : vms) {
+    if (vm->powered_off()) stopped.push_back(host.record_of(*vm));
+  }
+  for (const auto some : batches_of<records::Vm>(stopped, kMaxGroup)) {
+    Result<HostRegistry::Located> found;
+    host.lock.unlocked([&] { found = host.registry.locate_after_loss(some); });
+    RETURN_IF_ERROR(found.status());
+    for (const records::Vm& vm : some) {
+      const auto record = std::ranges::find(found->vms, vm.uid(), &records::Vm::uid);
+      if (found->complete && record != found->vms.end() && record->host() == host.name()) continue;
+      return error(Code::kFailedPrecondition, "the disk of VM {} on {} may be out of date, {}",
+                   vm.name(), host.name(),
+                   found->complete ? "since the registry does not give the VM to that host"
+                                   : "since the registry is recovering, and has yet to hear from "
+                                     "every host; see `caravan etcd recovery`");
+    }
+  }
+  return ok();
+}
+
 Status switch_power(Host& host, const api::PowerOrder& order) {
   Locked locked(host.lock);
-  ASSIGN_OR_RETURN(const Vms vms, find_switchable(host, order));
+  ASSIGN_OR_RETURN(Vms vms, find_switchable(host, order));
+  if (order.on()) {
+    RETURN_IF_ERROR(check_disks_are_current(host, vms));
+    ASSIGN_OR_RETURN(vms, find_switchable(host, order));
+  }
   if (order.off()) shut_down(host, vms, order.force());
   Status outcome;
   for (const auto& vm : vms) {

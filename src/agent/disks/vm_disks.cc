@@ -50,6 +50,7 @@ void VmDisks::load() {
     for (const auto& vm : hypervisor_.select(&Vm::disk)) {
       entries_[vm->metadata().id] = {.vm = vm};
       in_use.insert(folder_of(vm->metadata().id).path());
+      vm->disk()->insert(folder_of(vm->metadata().id).path()).IgnoreError();
     }
   }
   struct Found {

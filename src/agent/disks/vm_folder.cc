@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "hypervisor/disk/image.h"
 #include "hypervisor/disk/overlay.h"
 #include "hypervisor/metadata.h"
 
@@ -53,12 +54,7 @@ Status VmFolder::make_from(const VmFolder& other, const std::function<Status()>&
   ASSIGN_OR_RETURN(const Fd overlay, make_overlay());
   ASSIGN_OR_RETURN(const disk::ChunkSource chunks,
                    disk::chunks_of(other.path_ / disk::kOverlayFile));
-  while (true) {
-    ASSIGN_OR_RETURN(const disk::Chunk chunk, chunks());
-    RETURN_IF_ERROR(progress());
-    if (chunk.data.empty()) return ok();
-    RETURN_IF_ERROR(disk::write_at(overlay, chunk.offset, chunk.bytes()));
-  }
+  return disk::write_all(overlay, chunks, progress);
 }
 
 uint64_t VmFolder::overlay_bytes() const { return disk::stored_bytes(path_ / disk::kOverlayFile); }

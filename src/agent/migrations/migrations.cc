@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "agent/disks/power.h"
 #include "agent/disks/vm_disks.h"
 #include "agent/migrations/arrived.h"
 #include "agent/migrations/migration_options.h"
@@ -79,6 +80,8 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   if (find(status.id()).ok()) return id_taken(status.id());
   ASSIGN_OR_RETURN(Group group, choose_group(request, terms.in_order));
   if (std::ranges::any_of(group, &Vm::powered_off)) {
+    RETURN_IF_ERROR(check_disks_are_current(host_, std::vector(group.begin(), group.end())));
+    ASSIGN_OR_RETURN(group, choose_group(request, terms.in_order));
     const Status prepared = host_.disks->prepare_stopped(group);
     ASSIGN_OR_RETURN(group, choose_group(request, terms.in_order));
     RETURN_IF_ERROR(prepared);

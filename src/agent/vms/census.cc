@@ -50,7 +50,8 @@ void Walk::visit(const Vm& vm) {
       const FrameId frame = vm.frames().frame_held(PageNumber{page});
       if (frame != kZeroFrame) {
         count(index, frame);
-      } else if (vm.memory().identify(PageNumber{page}) == kPrivatePage) {
+      } else if (page < vm.memory().memory_pages() &&
+                 vm.memory().identify(PageNumber{page}) == kPrivatePage) {
         guests_[index].counts.set_private_pages(guests_[index].counts.private_pages() + 1);
       }
     }

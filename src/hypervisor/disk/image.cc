@@ -8,6 +8,16 @@
 
 namespace caravan::disk {
 
+Status write_all(const Fd& file, const ChunkSource& chunks,
+                 const std::function<Status()>& progress) {
+  while (true) {
+    ASSIGN_OR_RETURN(const Chunk chunk, chunks());
+    RETURN_IF_ERROR(progress());
+    if (chunk.data.empty()) return ok();
+    RETURN_IF_ERROR(write_at(file, chunk.offset, chunk.bytes()));
+  }
+}
+
 Status read_image(const std::filesystem::path& folder,
                   absl::FunctionRef<Status(const Chunk&)> see) {
   ASSIGN_OR_RETURN(Fd base, open_file(folder / kBaseFile, O_RDONLY));

@@ -187,6 +187,14 @@ Status MovingDisk::end_log() {
   return ok();
 }
 
+// An old folder may have a log or a stamp, which do not go with this overlay.
+Status MovingDisk::copy_back_to(const std::filesystem::path& folder) {
+  for (const char* const name : {kLogFile, kStampFile}) ::unlink((folder / name).c_str());
+  RETURN_IF_ERROR(overlay_.copy_back_to(folder));
+  ASSIGN_OR_RETURN(folder_, open_file(folder, O_RDONLY | O_DIRECTORY));
+  return ok();
+}
+
 Status MovingDisk::recover() {
   ASSIGN_OR_RETURN(const Fd locked, overlay_.lock(Overlay::Lock::kLog));
   const Fd log(::openat(folder_.get(), kLogFile, O_RDONLY | O_CLOEXEC));

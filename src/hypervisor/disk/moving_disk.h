@@ -50,6 +50,8 @@ class MovingDisk {
   Status end_log();
   // Before the guest boots. It keeps every checkpoint that is whole.
   Status recover();
+  // As in Overlay, for a guest that runs here and is not on loan.
+  Status copy_back_to(const std::filesystem::path& folder);
 
  private:
   MovingDisk(Fd folder, Overlay overlay, uint64_t mark, State& state)

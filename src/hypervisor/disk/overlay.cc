@@ -1,12 +1,16 @@
 #include "hypervisor/disk/overlay.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <map>
 #include <vector>
+
+#include "hypervisor/disk/image.h"
 
 namespace caravan::disk {
 namespace {
@@ -16,6 +20,27 @@ constexpr size_t kWordsPerPage = kPageBytes / sizeof(uint64_t);
 uint64_t bitmap_bytes(uint64_t disk_bytes) {
   constexpr uint64_t kCovered = Overlay::kBytesPerBitmapPage;
   return (disk_bytes + kCovered - 1) / kCovered * kPageBytes;
+}
+
+struct stat status_of(const Fd& file) {
+  struct stat status {};
+  ::fstat(file.get(), &status);
+  return status;
+}
+
+std::string path_of(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+// Whole or not at all.
+Result<Fd> copy_as(const Fd& file, const std::filesystem::path& path) {
+  const std::string draft = path.string() + ".new";
+  ASSIGN_OR_RETURN(Fd copy, open_file(draft, O_RDWR | O_CREAT | O_TRUNC, 0600));
+  const absl::Cleanup tidy = [&] { ::unlink(draft.c_str()); };
+  ASSIGN_OR_RETURN(const ChunkSource chunks, chunks_of(path_of(file)));
+  RETURN_IF_ERROR(write_all(copy, chunks, ok));
+  if (::ftruncate(copy.get(), status_of(file).st_size) != 0 || ::fsync(copy.get()) != 0 ||
+      ::rename(draft.c_str(), path.c_str()) != 0)
+    return os_error("cannot write {}", path.string());
+  return copy;
 }
 
 }  // namespace
@@ -78,7 +103,7 @@ Status Overlay::claim() const {
 }
 
 Result<Fd> Overlay::lock(Lock which) const {
-  ASSIGN_OR_RETURN(Fd file, open_file(fmt::format("/proc/self/fd/{}", overlay_.get()), O_RDWR));
+  ASSIGN_OR_RETURN(Fd file, open_file(path_of(overlay_), O_RDWR));
   const struct flock byte = {.l_type = F_WRLCK, .l_start = static_cast<off_t>(which), .l_len = 1};
   if (TEMP_FAILURE_RETRY(::fcntl(file.get(), F_OFD_SETLKW, &byte)) != 0)
     return os_error("cannot lock a disk");
@@ -163,6 +188,28 @@ Status Overlay::flush() {
     state_->failed = !sync(cut_short);
   state_->flushing = false;
   return state_->failed ? error(Code::kDataLoss, "the disk's writes cannot be made durable") : ok();
+}
+
+bool Overlay::is_in(const std::filesystem::path& folder) const {
+  std::error_code missing;
+  return equivalent(folder / kOverlayFile, path_of(overlay_), missing);
+}
+
+bool Overlay::has_a_name() const { return status_of(overlay_).st_nlink > 0; }
+
+uint64_t Overlay::inode() const { return status_of(overlay_).st_ino; }
+
+Status Overlay::copy_back_to(const std::filesystem::path& folder) {
+  RETURN_IF_ERROR(flush());
+  RETURN_IF_ERROR(make_folder(folder));
+  if (std::error_code ignored; !exists(folder / kBaseFile, ignored))
+    RETURN_IF_ERROR(copy_as(base_, folder / kBaseFile).status());
+  ASSIGN_OR_RETURN(const Fd copy, copy_as(overlay_, folder / kOverlayFile));
+  for (const char* const above : {".", "..", "../.."})
+    RETURN_IF_ERROR(make_durable(folder / above));
+  if (::dup3(copy.get(), overlay_.get(), O_CLOEXEC) < 0) return os_error("cannot open a disk");
+  RETURN_IF_ERROR(make_room(bytes_, bitmap_bytes(bytes_)));
+  return claim();
 }
 
 Status Overlay::merge_into(const Fd& image) const {

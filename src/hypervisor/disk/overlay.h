@@ -65,6 +65,13 @@ class Overlay {
   // Linux forgets the writes that it could not make durable. So after one failure, all fail.
   Status flush();
 
+  // An operator may replace or remove a folder while its guest runs.
+  bool is_in(const std::filesystem::path& folder) const;
+  bool has_a_name() const;
+  uint64_t inode() const;
+  // Makes a durable copy of it in the folder, and goes on with that. Nothing may write meanwhile.
+  Status copy_back_to(const std::filesystem::path& folder);
+
   // Writes its blocks into a copy of the base.
   Status merge_into(const Fd& image) const;
 

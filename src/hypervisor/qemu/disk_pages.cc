@@ -3,6 +3,15 @@
 #include "base/random.h"
 
 namespace caravan::qemu {
+namespace {
+
+Status replaced() {
+  return error(Code::kFailedPrecondition,
+               "the state folder has been replaced under a VM's disk; restart the agent, and let "
+               "the VM run, so that its disk is written back");
+}
+
+}  // namespace
 
 class DiskPages::Reader final : public PageReader {
  public:
@@ -140,11 +149,15 @@ DiskPages::DiskPages(std::shared_ptr<const GuestRegion> region, const Boot& boot
 
 Result<disk::MovingDisk*> DiskPages::files() {
   const MutexLock lock(opening_);
-  if (files_) return &*files_;
+  const auto is_the_guests = [this](disk::MovingDisk& files) {
+    return bay_.inode == 0 || bay_.inode == files.overlay().inode();
+  };
+  if (!files_.empty() && is_the_guests(files_.back())) return &files_.back();
   if (!bay_.inserted) return invalid("it has not been made yet");
   ASSIGN_OR_RETURN(disk::MovingDisk opened,
                    disk::MovingDisk::open(bay_.folder.str(), size_, mark_, bay_.disk, tables_.own));
-  return &files_.emplace(std::move(opened));
+  if (!is_the_guests(opened)) return replaced();
+  return &files_.emplace_back(std::move(opened));
 }
 
 std::unique_ptr<PageReader> DiskPages::read(Blocks blocks) {
@@ -170,7 +183,7 @@ std::unique_ptr<StagedCheckpoint> DiskPages::stage(std::unique_ptr<StagedCheckpo
 
 Status DiskPages::flush() {
   ASSIGN_OR_RETURN(disk::MovingDisk* const opened, files());
-  return opened->flush();
+  return opened->overlay().is_in(bay_.folder.str()) ? opened->flush() : replaced();
 }
 
 Status DiskPages::recover() {

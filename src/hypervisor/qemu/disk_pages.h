@@ -1,7 +1,7 @@
 #pragma once
 
+#include <list>
 #include <memory>
-#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -59,7 +59,8 @@ class DiskPages : public std::enable_shared_from_this<DiskPages> {
   std::atomic<uint64_t> broken_loan_ = 0;
 
   Mutex opening_;
-  std::optional<disk::MovingDisk> files_ GUARDED_BY(opening_);
+  // The last is the guest's. Any other has been replaced, and may still be in use.
+  std::list<disk::MovingDisk> files_ GUARDED_BY(opening_);
   Mutex writing_;  // Taken before the next.
   Mutex mutex_;    // Never held across I/O.
   std::unordered_map<uint32_t, const Writer*> writers_ GUARDED_BY(mutex_);  // The newest, by block.

@@ -111,7 +111,7 @@ class QemuGuest final : public ProcessGuest, Console, GuestDisk {
     annex_->drive.folder = folder.native();
     annex_->drive.name = metadata().name;
     annex_->drive.id = metadata().id;
-    annex_->drive.inserted = true;
+    annex_->drive.reinserted = annex_->drive.inserted.exchange(true);
     execution_.ring();
     return ok();
   }

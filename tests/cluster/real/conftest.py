@@ -44,7 +44,7 @@ def qemu(qemu_image, bridged):
 
 @contextlib.contextmanager
 def _stocked_cluster(made, folder):
-    with DiskCluster.running(folder / "cluster") as cluster:
+    with DiskCluster.running(folder / "cluster", "abc") as cluster:
         cluster.stock = made
         cluster.add_stocked_host("a")
         yield cluster

@@ -9,9 +9,11 @@ import pytest
 from harness.cli import BAD_INPUT, FAILED
 from harness.daemon import output_of, wait_until
 from harness.memory import MIB
+from test_known_defects import known_defect, promise
 
 from .disks import Machine, copy
 from .ledger import Ledger
+from .rig import thorough
 
 pytestmark = pytest.mark.timeout(900)  # The first also makes the template.
 
@@ -126,6 +128,64 @@ def test_a_disk_that_is_not_listed_keeps_its_host_from_being_empty(cloud, tmp_pa
     host.start()
     assert cloud.placement() == {("a", "stopped")}
     ledger.assert_kept()
+
+
+@pytest.mark.parametrize("by", ["an old one", thorough("none")])
+def test_a_guest_writes_its_disk_back_into_a_state_folder_that_was_replaced(cloud, tmp_path, by):
+    host = cloud.hosts["a"]
+    cloud.add_host("b")
+    vm = Machine(cloud, "db")
+    copy(host.state_dir, tmp_path / "old")
+    with Ledger(vm) as ledger:
+        host.kill_agent()
+        shutil.rmtree(host.state_dir)
+        if by == "an old one":
+            (tmp_path / "old").rename(host.state_dir)
+        host.start()
+        ledger.wait_for_answers(2)
+        cloud.cli("vm", "stop", "--force", "db")
+        ledger.hang_up()
+    cloud.cli("migrate", "db", "--to", "b")
+    ledger.assert_kept()
+
+
+@pytest.mark.thorough
+def test_an_old_disk_neither_boots_nor_moves_while_a_host_is_awaited(cloud, tmp_path):
+    a, (b, _) = cloud.hosts["a"], cloud.add_hosts("b", "c")
+    Machine(cloud, "db")
+    cloud.cli("vm", "stop", "--force", "db")
+    snapshot = cloud.snapshot()
+    copy(a.state_dir, tmp_path / "old")
+    cloud.cli("vm", "start", "db")
+    cloud.move(["db"], "b")
+    a.kill()
+    shutil.rmtree(a.state_dir)
+    (tmp_path / "old").rename(a.state_dir)
+    b.kill_agent()
+    cloud.restore(snapshot)
+    a.start()
+    cloud.await_recovery(but=["b"])
+    for words in (("vm", "start", "db"), ("migrate", "db", "--to", "c")):
+        assert "recovering" in cloud.cli.error(*words, expect=FAILED)
+    b.start()
+    wait_until(lambda: cloud.placement() == {("b", "running")}, "the registry to hear of it")
+
+
+@pytest.mark.thorough
+@known_defect("the registry does not know that a VM has a disk")
+def test_a_vm_whose_state_folder_is_not_mounted_is_not_called_lost(cloud, tmp_path):
+    host = cloud.hosts["a"]
+    Machine(cloud, "db")
+    host.kill()
+    host.state_dir.rename(tmp_path / "away")
+    host.start()
+    meanwhile = cloud.vms()["db"]["state"]
+    host.kill()
+    shutil.rmtree(host.state_dir)
+    (tmp_path / "away").rename(host.state_dir)
+    host.start()
+    assert cloud.placement() == {("a", "stopped")}
+    promise(meanwhile != "lost", "it was called lost, and has come back")
 
 
 @pytest.mark.thorough

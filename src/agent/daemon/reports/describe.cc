@@ -28,7 +28,9 @@ void describe_power(const Vm& vm, api::Vm& description) {
     description.set_state(api::Vm::STOPPED);
   } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFull) {
     description.set_state(api::Vm::PAUSED);
-    description.set_note("its host's disk is full; it goes on once the state folder has room");
+    description.set_note(
+        "its host's disk is full, and it goes on once the state folder has room; if that folder "
+        "has been replaced, restart the agent");
   } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFailed) {
     description.set_note("its host's disk has lost writes; mend that, and `caravan vm reboot` it");
   }

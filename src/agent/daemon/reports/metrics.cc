@@ -32,7 +32,10 @@ void add_memory(Scrape& scrape, const api::Host& host, const api::Census& census
 void add_vms(Scrape& scrape, const api::Host& host, const api::VmList& list) {
   for (const auto state :
        {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING, api::Vm::UNKNOWN, api::Vm::SAVED}) {
-    scrape.gauge("vms", "VMs on this host.", std::ranges::count(list.vms(), state, &api::Vm::state),
+    const auto counts = [&](const api::Vm& vm) {
+      return (vm.state() == api::Vm::STOPPED ? api::Vm::UNKNOWN : vm.state()) == state;
+    };
+    scrape.gauge("vms", "VMs on this host.", std::ranges::count_if(list.vms(), counts),
                  {{"state", state == api::Vm::UNKNOWN ? "stopped" : enum_name(state)}});
   }
   scrape.gauge("vms_waiting_for_memory", "VMs that cannot write because the host is full.",

@@ -20,6 +20,8 @@ struct DriveBay {
   VmId id;     // Its MAC follows from this, and so is the same after every boot.
   bool boots;  // By its firmware, and not from a saved state.
   std::atomic<bool> inserted;
+  // A new agent has given the folder again, and that may be another. The keeper clears this.
+  std::atomic<bool> reinserted;
   std::atomic<bool> stays_off;
   std::atomic<Instant> button_until;
   // It is arriving, and the source's disk still has all that a client has seen.
@@ -29,6 +31,7 @@ struct DriveBay {
 
   // Written by the keeper.
   std::atomic<GuestDisk::Trouble> trouble;
+  std::atomic<uint64_t> inode;  // Of the overlay that the guest has, or 0 if it has none yet.
 
   FaultLine faults;  // Of blocks.
   disk::MovingDisk::State disk;

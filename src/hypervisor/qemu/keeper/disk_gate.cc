@@ -100,6 +100,7 @@ Status DiskGate::write_slice(const Slice& slice, std::span<const std::byte> from
 
 Status DiskGate::flush(const std::stop_token& closing) {
   if (annex_->drive.provisional) return ok();
+  if (!overlay_.has_a_name()) return error(Code::kResourceExhausted, "its file has been removed");
   const auto ends_in_time = [&] {
     while (phase_ == Phase::kRunning && !closing.stop_requested()) {
       if (!flushed_.valid() || flushed_.wait_for(1ms) == std::future_status::ready) return true;

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <iostream>
+
 namespace caravan::qemu {
 
 bool Drive::has_base(const DriveBay& bay) {
@@ -19,6 +21,7 @@ Result<std::unique_ptr<Drive>> Drive::open(const GuestRegion& region, const Door
                                           bay.disk, annex.disk_tables(boot.disk_pages).own));
   RETURN_IF_ERROR(files.overlay().claim());
   RETURN_IF_ERROR(files.recover());
+  bay.inode = files.overlay().inode();
   return std::make_unique<Drive>(region, agent, std::move(files));
 }
 
@@ -44,14 +47,27 @@ Status Drive::check_room() const {
   return error(Code::kResourceExhausted, "the host's state folder has no space left for its disk");
 }
 
-bool Drive::has_room() const {
+bool Drive::has_room() {
   constexpr uint64_t kWorthTrying = 4 * kMiB;
   std::error_code ignored;
-  return std::filesystem::space(bay_.folder.str(), ignored).available >= kWorthTrying;
+  return files_.overlay().has_a_name() &&
+         std::filesystem::space(bay_.folder.str(), ignored).available >= kWorthTrying;
+}
+
+// The guest's own overlay is the only one that has all its writes, wherever that is by now.
+void Drive::follow_folder() {
+  if (bay_.provisional || !bay_.reinserted.exchange(false)) return;
+  const std::filesystem::path folder = bay_.folder.str();
+  if (files_.overlay().is_in(folder)) return;
+  const MutexLock lock(disk_.mutex);
+  if (const Status copied = files_.copy_back_to(folder); !copied.ok())
+    std::cerr << fmt::format("A VM's disk is not in its folder: {}\n", message_of(copied));
+  bay_.inode = files_.overlay().inode();
 }
 
 Status Drive::tend(Qemu& qemu, Instant now) {
   using enum GuestDisk::Trouble;
+  follow_folder();
   // A guest that is still booting does not hear it.
   if (now < bay_.button_until.load() && now >= press_at_) {
     press_at_ = now + 2s;

@@ -34,7 +34,8 @@ class Drive {
   Status check_room() const;
 
  private:
-  bool has_room() const;
+  bool has_room();
+  void follow_folder();
 
   DriveBay& bay_;
   disk::MovingDisk files_;

@@ -33,6 +33,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
+1. **A VM with a disk is called `lost` while its host runs without its state folder, and is `stopped` once that is back,** against P9. A deletion meanwhile erases the disk. Its record would have to say that it has one, so that it could be `unknown`. The test is `test_a_vm_whose_state_folder_is_not_mounted_is_not_called_lost`.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends

@@ -38,13 +38,15 @@ void ApiConnections::add(const Fd& socket, const Endpoint& peer, Instant now) {
     list->remove_if([&](const Connection& each) { return each.peer == peer; });
   make_room(unknown_, most_unknown_);
   unknown_.push_back({std::move(second), peer, now});
+  const MutexLock peers(peers_mutex_);
   unknown_peers_.insert(peer);
 }
 
 void ApiConnections::note(const Endpoint& peer, Principal::Role role) {
+  if (const MutexLock peers(peers_mutex_); unknown_peers_.erase(peer) == 0) return;
   const MutexLock lock(mutex_);
-  if (unknown_peers_.erase(peer) == 0) return;
   const auto found = std::ranges::find(unknown_, peer, &Connection::peer);
+  if (found == unknown_.end()) return;
   if (role != Principal::Role::kViewer) return static_cast<void>(unknown_.erase(found));
   make_room(viewers_, kMostOfAKind);
   viewers_.splice(viewers_.end(), unknown_, found);
@@ -105,6 +107,7 @@ void ApiConnections::make_room(List& list, size_t most) {
 // gRPC then finds the connection at its end, and frees what it had for it.
 ApiConnections::List::iterator ApiConnections::cut(List& list, List::iterator connection) {
   ::shutdown(connection->socket.get(), SHUT_RDWR);
+  const MutexLock peers(peers_mutex_);
   unknown_peers_.erase(connection->peer);
   return list.erase(connection);
 }

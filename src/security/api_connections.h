@@ -57,8 +57,10 @@ class ApiConnections {
   const Duration patience_ = kPatience;
   Mutex mutex_;
   List unknown_ GUARDED_BY(mutex_);
-  std::set<Endpoint> unknown_peers_ GUARDED_BY(mutex_);  // Every call asks, one at a time.
   List viewers_ GUARDED_BY(mutex_);
+  // Every call asks, and must not wait while `mutex_` is held for a look at each connection.
+  Mutex peers_mutex_;
+  std::set<Endpoint> unknown_peers_ GUARDED_BY(peers_mutex_);
 };
 
 }  // namespace caravan

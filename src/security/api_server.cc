@@ -23,6 +23,7 @@
 #include "base/threads.h"
 #include "security/api_connections.h"
 #include "security/grpc_security.h"
+#include "security/held_calls.h"
 
 namespace caravan {
 namespace {
@@ -37,7 +38,6 @@ constexpr size_t kMostBufferBytes = 256 * kMiB;
 // It counts each connection too, and ends idle ones first. This allows for 20,000.
 constexpr size_t kBytesForAFleet = 1280 * kMiB;
 constexpr int kMostThreads = 768;
-constexpr int kPollersForAFleet = 4;
 constexpr int kMostCallsOfAConnection = 256;
 constexpr size_t kMostParsed = 32'768;
 constexpr Duration kSweepInterval = 500ms;
@@ -65,6 +65,8 @@ void set_limits(grpc::ServerBuilder& builder, bool for_a_fleet) {
   builder.SetMaxReceiveMessageSize(kMostRequestBytes);
   builder.SetResourceQuota(grpc::ResourceQuota().Resize(bytes).SetMaxThreads(kMostThreads));
   builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, kMostCallsOfAConnection);
+  // The answer to each of gRPC's probes of the bandwidth would cost about as much as a heartbeat.
+  if (for_a_fleet) builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   // A compressed request would be measured only after it had been inflated.
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
@@ -101,6 +103,12 @@ class ApiServer::Gate {
     return shown;
   }
 
+  void vet(const grpc::ServerContextBase& context, VettedCall& call) {
+    const Result<Shown> shown = admit(context, call.method);
+    call.verdict = shown.status();
+    call.shown = shown.value_or(nullptr);
+  }
+
   const Security keyring;
   const bool serves_a_fleet;
   ApiConnections connections;
@@ -112,15 +120,21 @@ class ApiServer::Gate {
  private:
   // OpenSSL takes longer to parse a certificate than the rest of a call takes.
   Result<Shown> vet(const std::string& pem) {
-    const MutexLock lock(mutex_);
-    auto known = parsed_.find(pem);
-    if (known == parsed_.end()) {
-      RETURN_IF_ERROR(keyring->vet(pem).status());
+    MutexLock lock(mutex_);
+    const auto known = parsed_.find(pem);
+    Shown shown = known != parsed_.end() ? known->second : nullptr;
+    lock.unlock();
+    if (!shown) {
+      Result<Certificate> parsed = Certificate::parse(pem);
+      if (!parsed.ok()) return keyring->vet(pem).status();  // It words the refusal.
+      shown = std::make_shared<Certificate>(*std::move(parsed));
+      lock.lock();
       if (parsed_.size() >= kMostParsed) parsed_.clear();
-      known = parsed_.emplace(pem, std::make_shared<Certificate>(*Certificate::parse(pem))).first;
+      parsed_.emplace(pem, shown);
+      lock.unlock();
     }
-    RETURN_IF_ERROR(keyring->admit(*known->second));
-    return known->second;
+    RETURN_IF_ERROR(keyring->admit(*shown));
+    return shown;
   }
 
   const Policy allows_;
@@ -129,12 +143,11 @@ class ApiServer::Gate {
 };
 
 // gRPC makes one for each call, on the thread that will serve it, before it decodes the request.
-class ApiServer::Call final : public hooks::Interceptor {
+class ApiServer::Call final : public hooks::Interceptor, public VettedCall {
  public:
-  static inline thread_local const Call* current = nullptr;
-
   Call(Gate& gate, hooks::ServerRpcInfo& info)
-      : gate_(gate), context_(*info.server_context()), method_(info.method()) {
+      : gate_(gate), context_(*info.server_context()) {
+    method = info.method();
     current = this;
     using Type = hooks::ServerRpcInfo::Type;
     if (info.type() == Type::UNARY || info.type() == Type::SERVER_STREAMING)
@@ -146,10 +159,7 @@ class ApiServer::Call final : public hooks::Interceptor {
     if (current == this) current = nullptr;
   }
 
-  const Status& verdict() const { return verdict_; }
-  const Certificate* shown() const { return shown_.get(); }
-  const std::string& method() const { return method_; }
-  bool is_abandoned() const { return context_.IsCancelled(); }
+  bool is_abandoned() const override { return context_.IsCancelled(); }
 
   void Intercept(hooks::InterceptorBatchMethods* batch) override {
     const bool begins = batch->QueryInterceptionHookPoint(Hook::POST_RECV_INITIAL_METADATA);
@@ -162,23 +172,21 @@ class ApiServer::Call final : public hooks::Interceptor {
         batch->QueryInterceptionHookPoint(Hook::PRE_SEND_STATUS))
       batch->GetSendTrailingMetadata()->emplace(Keyring::kTermKey, gate_.keyring->term());
     // A service of gRPC's own, such as reflection, does not ask for its admission.
-    if ((begins || hears) && method_.starts_with("/grpc.") && !verdict_.ok()) {
+    if ((begins || hears) && method.starts_with("/grpc.") && !verdict.ok()) {
       grpc_call_cancel_with_status(context_.c_call(),
-                                   static_cast<grpc_status_code>(verdict_.code()),
-                                   message_of(verdict_).c_str(), nullptr);
+                                   static_cast<grpc_status_code>(verdict.code()),
+                                   message_of(verdict).c_str(), nullptr);
     }
     batch->Proceed();
   }
 
  private:
   void vet() {
-    const Result<Gate::Shown> shown = gate_.admit(context_, method_);
-    verdict_ = shown.status();
-    shown_ = shown.value_or(nullptr);
-    counted_ = shown_ && shown_->holder.role == Role::kViewer;
-    trusted_ = shown.ok() && !counted_;
+    gate_.vet(context_, *this);
+    counted_ = shown && shown->holder.role == Role::kViewer;
+    trusted_ = verdict.ok() && !counted_;
     if (counted_ && gate_.viewers_calls++ >= kMostViewersCalls) {
-      verdict_ = error(Code::kResourceExhausted,
+      verdict = error(Code::kResourceExhausted,
                        "viewers have {} calls under way, which is the most", kMostViewersCalls);
     }
   }
@@ -186,8 +194,8 @@ class ApiServer::Call final : public hooks::Interceptor {
   void examine(google::protobuf::Message* request) {
     if (request == nullptr) return;
     const bool large = request->SpaceUsedLong() > kMostViewersRequestBytes;
-    if (verdict_.ok() && large)
-      verdict_ = error(Code::kResourceExhausted, "the request is too large for a viewer");
+    if (verdict.ok() && large)
+      verdict = error(Code::kResourceExhausted, "the request is too large for a viewer");
     if (!large) return;
     std::unique_ptr<google::protobuf::Message> other(request->New());
     request->GetReflection()->Swap(request, other.get());  // `Clear` would keep the memory.
@@ -197,9 +205,6 @@ class ApiServer::Call final : public hooks::Interceptor {
 
   Gate& gate_;
   grpc::ServerContextBase& context_;
-  const std::string method_;
-  Status verdict_ = unvetted();
-  Gate::Shown shown_;
   bool trusted_ = false;
   bool counted_ = false;
   std::unique_lock<std::mutex> turn_;
@@ -207,18 +212,21 @@ class ApiServer::Call final : public hooks::Interceptor {
 
 class ApiServer::Calls final : public hooks::ServerInterceptorFactoryInterface {
  public:
-  explicit Calls(std::shared_ptr<Gate> gate) : gate_(std::move(gate)) {}
+  Calls(std::shared_ptr<Gate> gate, std::string held) : gate_(std::move(gate)), held_(std::move(held)) {}
 
   // A method that nobody serves has no name, and gRPC refuses the call by itself.
   hooks::Interceptor* CreateServerInterceptor(hooks::ServerRpcInfo* info) override {
     const bool served =
         info->method() != nullptr && std::string_view(info->method()).starts_with('/');
-    return served ? new Call(*gate_, *info) : nullptr;
+    return served && info->method() != held_ ? new Call(*gate_, *info) : nullptr;
   }
 
  private:
   const std::shared_ptr<Gate> gate_;
+  const std::string held_;
 };
+
+ApiServer::ApiServer() = default;
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Security& security,
                                                     const std::vector<grpc::Service*>& services,
@@ -234,18 +242,24 @@ Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, const Secu
   return start(address,
                std::make_shared<Gate>(security, std::move(allows), ApiConnections::kMostOfAKind,
                                       ApiConnections::kPatience),
-               services);
+               services, {});
 }
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start_for_all(
     Endpoint address, const Security& security, const std::vector<grpc::Service*>& services,
-    size_t most_unknown, Duration patience) {
+    size_t most_unknown, Duration patience, HeldMethod held) {
   const auto allows = [](const Principal&, const std::string&) { return true; };
-  return start(address, std::make_shared<Gate>(security, allows, most_unknown, patience), services);
+  const auto gate = std::make_shared<Gate>(security, allows, most_unknown, patience);
+  held.take = [gate, take = std::move(held.take)](const std::shared_ptr<HeldCall>& call) {
+    gate->vet(call->context(), *call);
+    if (gate->keyring) call->context().AddTrailingMetadata(Keyring::kTermKey, gate->keyring->term());
+    take(call);
+  };
+  return start(address, gate, services, std::move(held));
 }
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, std::shared_ptr<Gate> gate,
-                                                    const std::vector<grpc::Service*>& services) {
+                                                    const std::vector<grpc::Service*>& services, HeldMethod held) {
   std::unique_ptr<ApiServer> api(new ApiServer);
   Result<Fd> listener = listen_on(address);
   if (!listener.ok()) {
@@ -260,18 +274,16 @@ Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, std::share
   grpc::ServerBuilder builder;
   configure_agent_server(builder);
   set_limits(builder, api->gate_->serves_a_fleet);
-  if (api->gate_->serves_a_fleet) {  // The pollers do the handshakes, and by default there are two.
-    builder.SetSyncServerOption(grpc::ServerBuilder::MIN_POLLERS, kPollersForAFleet);
-    builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 4 * kPollersForAFleet);
-  }
+  auto queue = held.take ? builder.AddCompletionQueue() : nullptr;
   std::vector<std::unique_ptr<hooks::ServerInterceptorFactoryInterface>> interceptors;
-  interceptors.push_back(std::make_unique<Calls>(api->gate_));
+  interceptors.push_back(std::make_unique<Calls>(api->gate_, held.name));
   builder.experimental().SetInterceptorCreators(std::move(interceptors));
   api->acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, api->credentials_);
   for (grpc::Service* const service : services) builder.RegisterService(service);
   api->server_ = builder.BuildAndStart();
   if (!api->server_) return error(Code::kInternal, "cannot start the server of the API");
+  if (queue) api->held_ = std::make_unique<HeldCalls>(std::move(held), std::move(queue));
   insist_on_grpcs_threads();
   api->accepting_ =
       own_thread([self = api.get()](const std::stop_token& stop) { self->accept_all(stop); });
@@ -283,19 +295,20 @@ ApiServer::~ApiServer() {
   accepting_.request_stop();
   accepting_.join();
   server_->Shutdown(std::chrono::system_clock::now());
+  held_.reset();
 }
 
 Status ApiServer::admission() {
-  return Call::current != nullptr ? Call::current->verdict() : unvetted();
+  return VettedCall::current != nullptr ? VettedCall::current->verdict : unvetted();
 }
 
 const Certificate* ApiServer::callers_certificate() {
-  return Call::current != nullptr ? Call::current->shown() : nullptr;
+  return VettedCall::current != nullptr ? VettedCall::current->shown.get() : nullptr;
 }
 
-const std::string& ApiServer::method() { return Call::current->method(); }
+const std::string& ApiServer::method() { return VettedCall::current->method; }
 
-bool ApiServer::is_abandoned() { return Call::current->is_abandoned(); }
+bool ApiServer::is_abandoned() { return VettedCall::current->is_abandoned(); }
 
 void ApiServer::accept_all(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "api-accept");
@@ -307,7 +320,7 @@ void ApiServer::accept_all(const std::stop_token& stop) {
     const Instant now = Clock::now();
     if (now >= ration_at) {
       watchful = gate_->connections.ration();
-      // Every call waits while it looks at each connection.
+      // Newcomers wait while it looks at each connection.
       const int64_t crowds =
           std::max<int64_t>(gate_->connections.size() / ApiConnections::kMostOfAKind, 1);
       ration_at = now + crowds * kRationInterval / 2;
@@ -321,6 +334,8 @@ void ApiServer::accept_all(const std::stop_token& stop) {
   caravan::accept_all(
       listener_, stop,
       [&](const Fd& connection) {
+        // After a wait in the kernel's queue, many a caller has been served by another member.
+        if (gate_->serves_a_fleet && wait_for(connection.get(), POLLRDHUP, 0s)) return;
         watchful = true;
         serve(connection);
       },

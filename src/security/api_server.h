@@ -20,6 +20,9 @@
 
 namespace caravan {
 
+class HeldCalls;
+struct HeldMethod;
+
 class ApiServer {
  public:
   static constexpr size_t kMostViewersCalls = 128;              // Each has a thread.
@@ -35,9 +38,10 @@ class ApiServer {
                                                   std::set<std::string> for_own_host = {});
   // Likewise, but it admits every role, and leaves the rest to the methods. `most_unknown` limits
   // the connections that have yet to make a call, and `patience` how long they may take.
+  // The calls of `held` get no thread; see held_calls.h.
   static Result<std::unique_ptr<ApiServer>> start_for_all(
       Endpoint address, const Security& security, const std::vector<grpc::Service*>& services,
-      size_t most_unknown, Duration patience);
+      size_t most_unknown, Duration patience, HeldMethod held);
   ~ApiServer();  // It cancels the calls that are under way.
 
   Endpoint address() const { return Endpoint::of_socket(listener_); }
@@ -57,15 +61,17 @@ class ApiServer {
   class Call;
   class Calls;
 
-  ApiServer() = default;
+  ApiServer();
   static Result<std::unique_ptr<ApiServer>> start(Endpoint address, std::shared_ptr<Gate> gate,
-                                                  const std::vector<grpc::Service*>& services);
+                                                  const std::vector<grpc::Service*>& services,
+                                                  HeldMethod held);
   void accept_all(const std::stop_token& stop);
 
   Fd listener_;
   std::shared_ptr<Gate> gate_;
   std::shared_ptr<grpc::ServerCredentials> credentials_;
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
+  std::unique_ptr<HeldCalls> held_;
   std::unique_ptr<grpc::Server> server_;
   std::jthread accepting_;
 };

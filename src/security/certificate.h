@@ -15,7 +15,7 @@ namespace caravan {
 
 // Who a certificate says that its holder is.
 struct Principal {
-  enum class Role { kAuthority, kEtcd, kOperator, kViewer, kHost };
+  enum class Role { kAuthority, kEtcd, kOperator, kViewer, kHost, kToken };
   Role role;
   std::string name;
 

@@ -26,11 +26,12 @@ Result<Credentials> load(const fs::path& directory, const IdentityFiles& files) 
   const fs::path authority_path = IdentityFiles::of_authority(directory).certificate;
   ASSIGN_OR_RETURN(const OpenSsl<X509> authority, read_certificate(authority_path));
   ASSIGN_OR_RETURN(const Identity identity, read_identity(files));
-  if (!signed_by(authority.get(), identity.certificate.get())) {
+  if (!signed_by(authority.get(), identity.certificate.get(), identity.signer.get())) {
     return invalid("{} was not signed by the authority in {}", files.certificate.string(),
                    authority_path.string());
   }
-  return Credentials{to_pem(*authority), to_pem(*identity.certificate), to_pem(*identity.key)};
+  return Credentials{to_pem(*authority), to_pem(*identity.certificate, identity.signer.get()),
+                     to_pem(*identity.key)};
 }
 
 Status belongs_to(const IdentityFiles& files, const Principal& holder) {
@@ -302,11 +303,13 @@ bool Keyring::take_if_better(std::string_view certificate_pem) {
     return false;
   }
   const OpenSsl<X509> certificate = parse_certificate(certificate_pem);
+  const OpenSsl<X509> signer = parse_signer(certificate_pem);
   if (!is_key_of(*parse_key(credentials_->key), *certificate) ||
-      !signed_by(parse_certificate(credentials_->authority).get(), certificate.get())) {
+      !signed_by(parse_certificate(credentials_->authority).get(), certificate.get(),
+                 signer.get())) {
     return false;
   }
-  take({credentials_->authority, to_pem(*certificate), credentials_->key});
+  take({credentials_->authority, to_pem(*certificate, signer.get()), credentials_->key});
   return true;
 }
 

@@ -1,5 +1,6 @@
 #include "security/x509.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
@@ -45,6 +46,21 @@ void add_to_subject(X509* certificate, int nid, std::string_view value) {
                                    static_cast<int>(value.size()), -1, 0) == 1);
 }
 
+// Whoever verifies a chain then refuses any subject below it that does not begin as a host's does.
+void confine_to_hosts(X509* signer) {
+  const OpenSsl<X509> model(X509_new());
+  add_to_subject(model.get(), NID_organizationName, "Caravan");
+  add_to_subject(model.get(), NID_organizationalUnitName, name_of(Principal::Role::kHost));
+  GENERAL_SUBTREE* const hosts = GENERAL_SUBTREE_new();
+  GENERAL_NAME_set0_value(hosts->base, GEN_DIRNAME,
+                          X509_NAME_dup(X509_get_subject_name(model.get())));
+  NAME_CONSTRAINTS* const limits = NAME_CONSTRAINTS_new();
+  limits->permittedSubtrees = sk_GENERAL_SUBTREE_new_null();
+  CHECK(sk_GENERAL_SUBTREE_push(limits->permittedSubtrees, hosts) == 1);
+  CHECK(X509_add1_ext_i2d(signer, NID_name_constraints, limits, /*crit=*/1, 0) == 1);
+  NAME_CONSTRAINTS_free(limits);
+}
+
 void add_extensions(X509* certificate, X509* issuer, const Profile& profile) {
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
@@ -59,6 +75,11 @@ void add_extensions(X509* certificate, X509* issuer, const Profile& profile) {
     return;
   }
   add(NID_authority_key_identifier, "keyid");
+  if (profile.holder.role == Principal::Role::kAuthority) {
+    add(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+    add(NID_key_usage, "critical,keyCertSign");
+    return confine_to_hosts(certificate);
+  }
   add(NID_basic_constraints, "critical,CA:FALSE");
   add(NID_key_usage, "critical,digitalSignature");
   const bool serves = !profile.alternative_names.empty();
@@ -75,9 +96,23 @@ Result<OpenSsl<EVP_PKEY>> read_key(const fs::path& file, const X509& certificate
   return invalid("{} is not the key of {}", file.string(), certificates_file.string());
 }
 
+Result<Identity> read_chain(const fs::path& path) {
+  ASSIGN_OR_RETURN(const std::string pem, read_file(path, kMaxPemBytes));
+  OpenSsl<X509> certificate = parse_certificate(pem);
+  if (!certificate) return invalid("{} is not a PEM certificate", path.string());
+  if (const Status sound = Certificate::parse(pem).status(); !sound.ok())
+    return invalid("{} is not one of Caravan's: {}", path.string(), message_of(sound));
+  return Identity{std::move(certificate), nullptr, parse_signer(pem)};
+}
+
 }  // namespace
 
 OpenSsl<X509> parse_certificate(std::string_view pem) { return parse_pem(pem, PEM_read_bio_X509); }
+
+OpenSsl<X509> parse_signer(std::string_view pem) {
+  const size_t second = pem.find("-----BEGIN", pem.find("-----END"));
+  return second == std::string_view::npos ? nullptr : parse_certificate(pem.substr(second));
+}
 
 OpenSsl<EVP_PKEY> parse_key(std::string_view pem) {
   return parse_pem(pem, PEM_read_bio_PrivateKey);
@@ -87,8 +122,9 @@ OpenSsl<X509_CRL> parse_revocation_list(std::string_view pem) {
   return parse_pem(pem, PEM_read_bio_X509_CRL);
 }
 
-std::string to_pem(const X509& certificate) {
-  return printed([&](BIO* out) { return PEM_write_bio_X509(out, &certificate); });
+std::string to_pem(const X509& certificate, const X509* signer) {
+  return printed([&](BIO* out) { return PEM_write_bio_X509(out, &certificate); }) +
+         (signer != nullptr ? to_pem(*signer) : "");
 }
 
 std::string to_pem(const EVP_PKEY& key) {
@@ -120,11 +156,14 @@ Result<int64_t> to_unix_s(const ASN1_TIME* time) {
   return invalid("it has dates that cannot be read");
 }
 
-bool signed_by(X509* authority, X509* certificate) {
+bool signed_by(X509* authority, X509* certificate, X509* signer) {
+  STACK_OF(X509)* const between = sk_X509_new_null();
+  const absl::Cleanup free_between = [between] { sk_X509_free(between); };
+  if (signer != nullptr) CHECK(sk_X509_push(between, signer) == 1);
   const OpenSsl<X509_STORE> trusted(X509_STORE_new());
   const OpenSsl<X509_STORE_CTX> chain(X509_STORE_CTX_new());
   CHECK(X509_STORE_add_cert(trusted.get(), authority) == 1);
-  CHECK(X509_STORE_CTX_init(chain.get(), trusted.get(), certificate, nullptr) == 1);
+  CHECK(X509_STORE_CTX_init(chain.get(), trusted.get(), certificate, between) == 1);
   X509_STORE_CTX_set_flags(chain.get(), X509_V_FLAG_NO_CHECK_TIME);
   const bool verified = X509_verify_cert(chain.get()) == 1;
   ERR_clear_error();
@@ -157,30 +196,32 @@ IdentityFiles IdentityFiles::of_etcd(const fs::path& directory) {
   return files_named(directory, "etcd");
 }
 
+IdentityFiles IdentityFiles::of_signer(const fs::path& directory) {
+  return files_named(directory, "signer");
+}
+
 fs::path revocations_file(const fs::path& directory) { return directory / "ca.crl"; }
 
 Result<OpenSsl<X509>> read_certificate(const fs::path& path) {
-  ASSIGN_OR_RETURN(const std::string pem, read_file(path, kMaxPemBytes));
-  OpenSsl<X509> certificate = parse_certificate(pem);
-  if (!certificate) return invalid("{} is not a PEM certificate", path.string());
-  if (const Status sound = Certificate::parse(pem).status(); !sound.ok())
-    return invalid("{} is not one of Caravan's: {}", path.string(), message_of(sound));
-  return certificate;
+  ASSIGN_OR_RETURN(Identity keyless, read_chain(path));
+  return std::move(keyless.certificate);
 }
 
 Result<Identity> read_identity(const IdentityFiles& files) {
-  ASSIGN_OR_RETURN(OpenSsl<X509> certificate, read_certificate(files.certificate));
+  ASSIGN_OR_RETURN(Identity chain, read_chain(files.certificate));
   Status first_failure;
   for (const fs::path& file : {files.key, files.next_key()}) {
-    Result<OpenSsl<EVP_PKEY>> key = read_key(file, *certificate, files.certificate);
-    if (key.ok()) return Identity{std::move(certificate), *std::move(key)};
+    Result<OpenSsl<EVP_PKEY>> key = read_key(file, *chain.certificate, files.certificate);
+    if (key.ok()) return Identity{std::move(chain.certificate), *std::move(key), std::move(chain.signer)};
     first_failure.Update(key.status());
   }
   return first_failure;
 }
 
+OpenSsl<EVP_PKEY> make_key() { return OpenSsl<EVP_PKEY>(EVP_EC_gen("P-256")); }
+
 Identity make_identity(const Profile& profile, const Identity* issuer, OpenSsl<EVP_PKEY> key) {
-  if (!key) key.reset(EVP_EC_gen("P-256"));
+  if (!key) key = make_key();
   Identity made{OpenSsl<X509>(X509_new()), std::move(key)};
   CHECK(made.certificate && made.key);
   const Identity& signer = issuer != nullptr ? *issuer : made;

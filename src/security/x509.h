@@ -40,10 +40,12 @@ inline constexpr size_t kMaxPemBytes = 64 << 10;  // Of a file with a key or a c
 
 // Null unless `pem` holds one. A key behind a passphrase counts as none.
 OpenSsl<X509> parse_certificate(std::string_view pem);
+// The second certificate, which a host's has after it if a member has signed it; see signer.h.
+OpenSsl<X509> parse_signer(std::string_view pem);
 OpenSsl<EVP_PKEY> parse_key(std::string_view pem);
 OpenSsl<X509_CRL> parse_revocation_list(std::string_view pem);
 
-std::string to_pem(const X509& certificate);
+std::string to_pem(const X509& certificate, const X509* signer = nullptr);
 std::string to_pem(const EVP_PKEY& key);
 std::string to_pem(const X509_CRL& list);
 
@@ -54,7 +56,7 @@ OpenSsl<ASN1_INTEGER> from_hex(const std::string& text);
 Result<int64_t> to_unix_s(const ASN1_TIME* time);
 
 // Whatever their dates.
-bool signed_by(X509* authority, X509* certificate);
+bool signed_by(X509* authority, X509* certificate, X509* signer = nullptr);
 bool is_key_of(const EVP_PKEY& key, const X509& certificate);
 bool have_one_key(const X509& one, const X509& other);
 
@@ -64,6 +66,7 @@ struct IdentityFiles {
   static IdentityFiles of_operator(const std::filesystem::path& directory);
   static IdentityFiles of_host(const std::filesystem::path& directory, std::string_view host);
   static IdentityFiles of_etcd(const std::filesystem::path& directory);
+  static IdentityFiles of_signer(const std::filesystem::path& directory);
 
   // A new key waits here until its certificate is in place. Two files cannot be replaced at once,
   // so whoever finds that `key` does not match looks here too.
@@ -78,6 +81,7 @@ std::filesystem::path revocations_file(const std::filesystem::path& directory);
 struct Identity {
   OpenSsl<X509> certificate;
   OpenSsl<EVP_PKEY> key;
+  OpenSsl<X509> signer;  // Null if the authority itself has signed it.
 };
 
 // These fail unless the certificate is one that Certificate::parse takes, and the key is its own.
@@ -92,8 +96,9 @@ struct Profile {
   int64_t key_made_unix_s = unix_ms() / 1000;
 };
 
-// A certificate for `key`, or for a fresh P-256 one. With no issuer, it is an authority that signs
-// itself.
+OpenSsl<EVP_PKEY> make_key();  // P-256.
+// A certificate for `key`, or for a fresh one. With no issuer, it is an authority that signs itself.
+// An authority that has an issuer is a signer, which can vouch only for hosts.
 Identity make_identity(const Profile& profile, const Identity* issuer, OpenSsl<EVP_PKEY> key = {});
 // Gives a certificate a new serial number, and a life that begins now. Its names stay.
 void sign_for(const Profile& profile, X509& certificate, EVP_PKEY& issuers_key);

@@ -54,6 +54,7 @@ std::string explain(unsigned long failure) {
 Result<std::shared_ptr<SSL_CTX>> context_for(const Credentials& credentials) {
   const OpenSsl<X509> authority = parse_certificate(credentials.authority);
   const OpenSsl<X509> certificate = parse_certificate(credentials.certificate);
+  const OpenSsl<X509> signer = parse_signer(credentials.certificate);
   const OpenSsl<EVP_PKEY> key = parse_key(credentials.key);
 
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
@@ -61,6 +62,7 @@ Result<std::shared_ptr<SSL_CTX>> context_for(const Credentials& credentials) {
   if (raw == nullptr || SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") != 1 ||
       SSL_CTX_use_certificate(raw, certificate.get()) != 1 ||
+      (signer && SSL_CTX_add1_chain_cert(raw, signer.get()) != 1) ||
       SSL_CTX_use_PrivateKey(raw, key.get()) != 1 ||
       X509_STORE_add_cert(SSL_CTX_get_cert_store(raw), authority.get()) != 1) {
     return error(Code::kInternal, "cannot set up TLS: {}", tls_failure());

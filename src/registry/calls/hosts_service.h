@@ -15,8 +15,10 @@ class Service;
 namespace caravan {
 
 class RegistryServer;
+struct HeldMethod;
 
-std::unique_ptr<grpc::Service> make_hosts_service(RegistryServer& server);
+// It fills in `method`, for the server to hold.
+std::unique_ptr<grpc::Service> make_hosts_service(RegistryServer& server, HeldMethod& method);
 
 // This only checks the URLs; connections are made when they are needed. Calls begin at
 // `first_member`, modulo their number, so that a fleet can spread over them.

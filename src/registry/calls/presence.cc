@@ -4,7 +4,6 @@
 
 #include "base/batches.h"
 #include "base/random.h"
-#include "registry/calls/ranks.h"
 #include "registry/calls/sync.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
@@ -17,6 +16,8 @@ namespace {
 constexpr Duration kLongestGap = 2s;
 constexpr Duration kMissed = 2 * kAliveInterval;
 static_assert(kLongestGap + kAliveInterval < kLongestSilence);
+constexpr size_t kSmallestCrowd = 16;
+constexpr Duration kReturning = 10s;  // A crowd is coming back if so many have within this time.
 
 // All that the answer depends on, beside what is in etcd.
 uint64_t question_in(calls::Request request) {
@@ -53,48 +54,77 @@ bool Presence::is_current(Instant now) const {
   return ticked_at_ && now - *ticked_at_ <= kLongestGap;
 }
 
-Result<calls::Answer> Presence::hear(const std::string& name, const calls::Request& request,
-                                     const Answerer& afresh) {
-  const calls::Sync& sync = request.sync();
-  const uint64_t question = question_in(request);
-  MutexLock lock(mutex_);
+void Presence::note_life(Host& host) {
   const Instant now = now_();
+  if (now - std::exchange(host.heard_at, now) <= kMissed || !host.keeper) return;
+  returns_.push_back(now);
+  if (returns_.size() > kSmallestCrowd) returns_.pop_front();
+}
+
+void Presence::excuse(const std::string& name) {
+  const MutexLock lock(mutex_);
+  if (const auto found = hosts_.find(name); found != hosts_.end()) note_life(found->second);
+  doubted_at_ = now_();
+}
+
+std::optional<calls::Answer> Presence::recall(const std::string& name,
+                                              const calls::Request& request) {
+  const uint64_t question = question_in(request);
+  const MutexLock lock(mutex_);
   Host& host = hosts_[name];
+  std::optional<calls::Answer> known = from_memory(host, request, question);
+  if (known && known->code() != 0) return known;
+  if (now_() - host.heard_at > kMissed) doubted_at_ = now_();
+  note_life(host);
+  return known;
+}
+
+std::optional<calls::Answer> Presence::from_memory(Host& host, const calls::Request& request,
+                                                   uint64_t question) {
+  const calls::Sync& sync = request.sync();
   if (sync.has_figures()) {  // All else in it is safe to come late.
     if (request.incarnation() == host.latest.first && sync.sequence() < host.latest.second)
       return later("a later heartbeat has overtaken this one");
     host.latest = {request.incarnation(), sync.sequence()};
   }
-  if (now - std::exchange(host.heard_at, now) > kMissed) doubted_at_ = now;
 
   if (request.has_neighbours() && request.neighbours().roster() == roster_) host.roster = roster_;
   host.drifted.reset();
   const bool has_news = sync.has_inventory() || is_news(host.figures, sync.figures()) ||
                         needs_neighbours(host, request) ||
                         request.stamp().revision() > stamp_.revision();
-  if (is_current(now) && host.answer && host.question == question && !has_news) {
-    if (host.figures.SerializeAsString() != sync.figures().SerializeAsString())
-      host.drifted = sync.figures();
-    calls::Answer same;
-    *same.mutable_synced() = *host.answer;
-    *same.mutable_stamp() = stamp_;
-    return same;
-  }
-  if (asking_ >= kMostAtOnce) {
-    doubted_at_ = now;
-    // An answer keeps the host from trying the other members, which are as busy.
-    if (is_current(now)) return later(kBusy);
-    return error(Code::kUnavailable, "a member's etcd gave no reply");
-  }
+  if (!is_current(now_()) || !host.answer || host.question != question || has_news)
+    return std::nullopt;
+  if (host.figures.SerializeAsString() != sync.figures().SerializeAsString())
+    host.drifted = sync.figures();
+  calls::Answer same;
+  *same.mutable_synced() = *host.answer;
+  *same.mutable_stamp() = stamp_;
+  return same;
+}
+
+Result<calls::Answer> Presence::hear(const std::string& name, const calls::Request& request,
+                                     const Answerer& afresh) {
+  if (std::optional<calls::Answer> known = recall(name, request)) return *std::move(known);
+  return answer(name, request, afresh);
+}
+
+Result<calls::Answer> Presence::answer(const std::string& name, const calls::Request& request,
+                                       const Answerer& afresh) {
+  const calls::Sync& sync = request.sync();
+  const uint64_t question = question_in(request);
+  MutexLock lock(mutex_);
+  const Instant now = now_();
+  Host& host = hosts_[name];
+  if (std::optional<calls::Answer> known = from_memory(host, request, question))
+    return *std::move(known);
 
   host.forget_answer();
   const uint64_t edition = host.edition;
   const std::string keeper = fmt::format("{} {}", id_, host.lapses);
-  ++asking_;
   lock.unlock();
   Result<calls::Answer> answer = afresh(keeper);
   lock.lock();
-  --asking_;
   if (!answer.ok() || answer->overtaken() || !answer->has_synced()) return answer;
   has_answered_ = true;
   if (host.edition == edition && answer->has_neighbours())
@@ -189,10 +219,11 @@ void Presence::note(const Write& change) {
     if (key == keys::roster(name)) return;
     if (key == keys::alive(name)) {
       Host& host = hosts_[name];
-      host.keeper.reset();
+      const bool was_alive = std::exchange(host.keeper, std::nullopt).has_value();
       if (change.value) host.keeper = change.value->substr(0, change.value->find(' '));
       if (host.keeper == id_ && host.heard_at != Instant()) return;
-      host.heard_at = now_();
+      if (!was_alive) host.heard_at = now_();
+      note_life(host);
     }
     const auto named = hosts_.find(name);
     if (named == hosts_.end()) continue;
@@ -232,6 +263,7 @@ std::vector<Transaction> Presence::give_up_silent() {
   const Instant now = now_();
   if (!is_current(now)) doubted_at_ = listening_since_ = now;
   ticked_at_ = now;
+  count_ = hosts_.size();
 
   size_t minded = 0;
   std::vector<std::string> missed;
@@ -248,12 +280,14 @@ std::vector<Transaction> Presence::give_up_silent() {
   }
   // A member that goes on hearing most of its hosts in time is not why the rest are silent.
   const bool doubts = 2 * missed.size() > minded || now - doubted_at_ < kLongestSilence;
-  if (doubts && missed.size() > std::max<size_t>(16, minded / 10)) crowd_missed_at_ = now;
+  if (doubts && missed.size() > std::max(kSmallestCrowd, minded / 10)) crowd_missed_at_ = now;
 
   // The last of a crowd come back long after the rest.
-  const Duration limit = now - crowd_missed_at_ < kCrowdsSilence && crowd_missed_at_ != Instant()
-                             ? kCrowdsSilence
-                             : kLongestSilence;
+  const bool awaits_a_crowd = crowd_missed_at_ != Instant() && now - crowd_missed_at_ < kCrowdsSilence;
+  const bool returning = returns_.size() == kSmallestCrowd && now - returns_.front() < kReturning;
+  const Duration limit = !awaits_a_crowd ? kLongestSilence
+                         : returning     ? kReturningCrowdsSilence
+                                         : kCrowdsSilence;
   std::vector<Transaction> erasures;
   for (const std::string& name : missed) {
     Host& host = hosts_[name];

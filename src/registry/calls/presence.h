@@ -6,6 +6,8 @@
 // host's *keeper*, the member that last began to hear it. A keeper erases the key once the host
 // falls silent, unless it has been written meanwhile. If the keeper has gone, every member may.
 
+#include <atomic>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -25,8 +27,9 @@ class Presence {
   static constexpr Duration kTickInterval = 500ms;
   // Many hosts that fall silent together get so long, if the member has cause to doubt its hearing.
   static constexpr Duration kCrowdsSilence = 30s;
+  // Or up to so long, while they keep coming back.
+  static constexpr Duration kReturningCrowdsSilence = 5min;
   static constexpr Duration kOldestFigures = 10s;  // That etcd has of a host that is heard.
-  static constexpr int kMostAtOnce = 192;          // Of the heartbeats that wait for etcd.
 
   // Answers from etcd, and makes `keeper` the value of the host's key.
   using Answerer = std::function<Result<calls::Answer>(const std::string& keeper)>;
@@ -34,9 +37,16 @@ class Presence {
   // No other process may ever have the `id`.
   Presence(std::shared_ptr<Store> store, uint64_t id, std::function<Instant()> now = Clock::now);
 
-  // Notes a Sync. It repeats the last answer if that still holds, and otherwise asks `afresh`.
+  // Notes a Sync as it arrives, and gives the last answer if that still holds. It does not wait.
+  std::optional<calls::Answer> recall(const std::string& name, const calls::Request& request);
+  // After that: the last answer if it holds by now, and otherwise that of `afresh`.
+  Result<calls::Answer> answer(const std::string& name, const calls::Request& request,
+                               const Answerer& afresh);
   Result<calls::Answer> hear(const std::string& name, const calls::Request& request,
-                             const Answerer& afresh);
+                             const Answerer& afresh);  // Both.
+  // This member keeps the host waiting for a call, so its silence until now does not count.
+  void excuse(const std::string& name);
+  size_t count_hosts() const { return count_; }  // At the last tick.
   // Learns what has changed in etcd, and gives up the silent. One thread calls it, at intervals.
   Status tick();
 
@@ -66,6 +76,9 @@ class Presence {
   };
 
   bool is_current(Instant now) const REQUIRES(mutex_);
+  std::optional<calls::Answer> from_memory(Host& host, const calls::Request& request,
+                                           uint64_t question) REQUIRES(mutex_);
+  void note_life(Host& host) REQUIRES(mutex_);
   Status show_life();
   Status catch_up(const Snapshot& head);
   void note(const Write& change) REQUIRES(mutex_);
@@ -88,12 +101,13 @@ class Presence {
   std::string roster_ GUARDED_BY(mutex_);
   records::Stamp stamp_ GUARDED_BY(mutex_);  // So that idle hosts can prove a loss too.
   bool has_answered_ GUARDED_BY(mutex_) = false;
-  int asking_ GUARDED_BY(mutex_) = 0;
   std::optional<Instant> ticked_at_ GUARDED_BY(mutex_);
   Instant listening_since_ GUARDED_BY(mutex_){};
   // When it last stood still, was busy, took on another's hosts, or saw a host start or return.
   Instant doubted_at_ GUARDED_BY(mutex_){};
   Instant crowd_missed_at_ GUARDED_BY(mutex_){};
+  std::deque<Instant> returns_ GUARDED_BY(mutex_);  // The latest few, of hosts that were missed.
+  std::atomic<size_t> count_ = 0;
 
   // These belong to the thread that ticks.
   Revision seen_ = Revision::kNone;

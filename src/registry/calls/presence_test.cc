@@ -268,6 +268,30 @@ TEST_F(PresenceTest, SoDoesTheLastOfACrowdThatReturns) {
   EXPECT_TRUE(alive("h0"));
 }
 
+TEST_F(PresenceTest, ACrowdIsAwaitedForAsLongAsItKeepsComingBack) {
+  for (int i = 0; i < 200; ++i) start(fmt::format("h{}", i));
+  pass(6s);
+  member_of_.clear();
+  pass(6s);
+  for (int i = 1; i < 200; ++i) {
+    member_of_[fmt::format("h{}", i)] = i % 2;
+    pass(500ms);
+  }
+  EXPECT_TRUE(alive("h0"));
+  pass(10s);
+  EXPECT_FALSE(alive("h0"));
+}
+
+TEST_F(OneHostsPresence, TheTimeForWhichItsMemberKeepsAHostWaitingIsNoSilence) {
+  member_of_.clear();
+  pass(kLongestSilence - 2s);
+  members_[0]->excuse("a");
+  pass(kLongestSilence - 1s);
+  EXPECT_TRUE(alive("a"));
+  pass(1s);
+  EXPECT_FALSE(alive("a"));
+}
+
 TEST_F(PresenceTest, DriftingFiguresOfALargeFleetCostFewWrites) {
   for (int i = 0; i < 1500; ++i) start(fmt::format("h{}", i));
   pass(9s);

@@ -37,7 +37,7 @@ RegistryServer::RegistryServer(std::shared_ptr<Store> store, Security security, 
       hooks_(std::move(hooks)),
       lookout_(store_, security_) {
   add(make_keys_service(*this, hooks_));
-  add(make_hosts_service(*this));
+  add(make_hosts_service(*this, hosts_method_));
 }
 
 RegistryServer::~RegistryServer() = default;
@@ -50,7 +50,7 @@ Status RegistryServer::listen(Endpoint address) {
   std::vector<grpc::Service*> services;
   for (const auto& service : services_) services.push_back(service.get());
   ASSIGN_OR_RETURN(api_, ApiServer::start_for_all(address, security_, services, kMostNewcomers,
-                                                  kNewcomersPatience));
+                                                  kNewcomersPatience, hosts_method_));
   listening_ = true;
   if (security_)
     reloading_ =
@@ -64,16 +64,21 @@ Status RegistryServer::open() {
   return hooks_.open();
 }
 
+bool RegistryServer::is_plainly_meant(const grpc::ServerContext& call) const {
+  const Expectation expected = Expectation::of(call);
+  return expected.urls == 0 || hooks_.members == 0 || expected.is_met_by(hooks_.members) ||
+         (expected.chosen != 0 && expected.chosen == hooks_.cluster_id());
+}
+
 Status RegistryServer::check_meant(grpc::ServerContext& call) {
   if (hooks_.is_slow() && shunning::send_elsewhere(call))
     return error(Code::kUnavailable, "a member is slow; see `caravan etcd status`");
-  const Expectation expected = Expectation::of(call);
-  if (expected.urls == 0 || hooks_.members == 0) return ok();
-  if (expected.is_met_by(hooks_.members)) {
-    Card{Card::kLarge}.attach_to(call);
+  if (is_plainly_meant(call)) {
+    const Expectation expected = Expectation::of(call);
+    if (expected.urls != 0 && expected.is_met_by(hooks_.members))
+      Card{Card::kLarge}.attach_to(call);
     return ok();
   }
-  if (expected.chosen != 0 && expected.chosen == hooks_.cluster_id()) return ok();
   RETURN_IF_ERROR(admit().status());
   ASSIGN_OR_RETURN(const Store::Reply past,
                    store_->transact({.reads = {{KeyRange::under(keys::hosts()), 1},

@@ -19,6 +19,7 @@
 #include "registry/store/store.h"
 #include "security/api_server.h"
 #include "security/credentials.h"
+#include "security/held_calls.h"
 
 namespace caravan {
 
@@ -38,6 +39,9 @@ struct MemberHooks {
   // Before each call that is admitted, once the data is known to be of this release.
   std::function<Status()> open = ok;
   std::function<void(const std::string& host)> note_host = [](auto&) {};  // It has registered.
+  // A host has shown it with a heartbeat. This must not wait.
+  std::function<void(const Certificate&, const grpc::ServerContext&)> note_certificate =
+      [](auto&, auto&) {};
   std::function<bool()> is_slow = [] { return false; };                   // See shunning.h.
   // See Catalogue::for_one_call. Without it, calls use the server's store.
   std::function<std::shared_ptr<Store>()> store_for_call;
@@ -63,6 +67,7 @@ class RegistryServer {
   // Once, before a call that a caller may send to any of its URLs. It fails if this member may be
   // a stray for that caller (strays.h), or if the caller had better ask another (shunning.h).
   Status check_meant(grpc::ServerContext& call);
+  bool is_plainly_meant(const grpc::ServerContext& call) const;  // That then needs no etcd.
 
   // Who makes the call that this thread serves: an operator, a viewer, a host or a member. It
   // fails if that certificate had been revoked when the call began, if etcd cannot say whether it
@@ -78,7 +83,7 @@ class RegistryServer {
   std::shared_ptr<Store> store_for_call() const {
     return hooks_.store_for_call ? hooks_.store_for_call() : store_;
   }
-  LowestRank& lowest_rank() { return lowest_rank_; }
+  PeoplesCalls& peoples_calls() { return peoples_calls_; }
   const Security& security() const { return security_; }
   const MemberHooks& hooks() const { return hooks_; }
   RollCall& roll_call() { return roll_call_; }
@@ -89,11 +94,12 @@ class RegistryServer {
   const Security security_;
   const MemberHooks hooks_;
   Lookout lookout_;
-  LowestRank lowest_rank_;
+  PeoplesCalls peoples_calls_;
   RollCall roll_call_{*store_};
   std::atomic<bool> listening_ = false;
   std::atomic<uint64_t> calls_ = 0;
   std::vector<std::unique_ptr<grpc::Service>> services_;
+  HeldMethod hosts_method_;
   std::unique_ptr<ApiServer> api_;
   std::jthread reloading_;
 };

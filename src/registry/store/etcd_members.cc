@@ -3,15 +3,14 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
-#include <grpcpp/generic/generic_stub.h>
-#include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/security/credentials.h>
 
-#include <deque>
 #include <utility>
 
 #include "base/socket.h"
 #include "registry/recovery/strays.h"
+#include "registry/store/crowding.h"
+#include "registry/store/race.h"
 #include "registry/store/shunning.h"
 #include "security/dialling.h"
 #include "security/grpc_security.h"
@@ -54,6 +53,8 @@ class Patience {
   // No wait may go beyond it.
   Instant next_look() const { return looked_at_ + std::min(left_, kSlice); }
 
+  void outlast(Duration hold) { left_ = std::max(left_, hold + kSilence); }
+
   bool lasts() {
     const Instant now = Clock::now();
     const Duration passed = now - std::exchange(looked_at_, now);
@@ -75,61 +76,6 @@ class Patience {
   int standstills_ = 0;
 };
 
-// The attempts at one request. Those still under way at the end are cancelled.
-class Race {
- public:
-  struct Attempt {
-    size_t member = 0;
-    bool has_choice = false;
-    std::shared_ptr<grpc::Channel> channel;
-    grpc::ClientContext context;
-    std::unique_ptr<Message> response;
-    grpc::Status status;
-  };
-
-  Race(const std::string& method, const Message& request, const Message& response,
-       const Expectation& expected)
-      : method_(method), request_(request), prototype_(response), expected_(expected) {}
-
-  ~Race() {
-    for (Attempt& attempt : attempts_) attempt.context.TryCancel();
-    queue_.Shutdown();
-    void* tag = nullptr;
-    for (bool ignored = false; queue_.Next(&tag, &ignored);) continue;
-  }
-
-  void start(size_t member, const std::shared_ptr<grpc::Channel>& channel,
-             bool has_choice = false) {
-    Attempt& attempt = attempts_.emplace_back();
-    attempt.member = member;
-    attempt.has_choice = has_choice;
-    attempt.channel = channel;
-    expected_.attach_to(attempt.context);
-    if (has_choice) shunning::say_there_is_a_choice(attempt.context);
-    attempt.response.reset(prototype_.New());
-    const auto call = grpc::TemplatedGenericStub<Message, Message>(channel).PrepareUnaryCall(
-        &attempt.context, method_, request_, &queue_);
-    call->StartCall();
-    call->Finish(attempt.response.get(), &attempt.status, &attempt);
-  }
-
-  // Null if none has ended by then.
-  Attempt* next_to_end(Instant deadline) {
-    void* tag = nullptr;
-    bool ignored = false;
-    const auto event = queue_.AsyncNext(&tag, &ignored, to_deadline(deadline));
-    return event == grpc::CompletionQueue::GOT_EVENT ? static_cast<Attempt*>(tag) : nullptr;
-  }
-
- private:
-  const std::string& method_;
-  const Message& request_;
-  const Message& prototype_;
-  const Expectation& expected_;
-  grpc::CompletionQueue queue_;
-  std::deque<Attempt> attempts_;
-};
-
 void note_certificate(const grpc::ClientContext& answered, Keyring& keyring) {
   const auto& said = answered.GetServerTrailingMetadata();
   const auto term = said.find(Keyring::kTermKey);
@@ -137,6 +83,8 @@ void note_certificate(const grpc::ClientContext& answered, Keyring& keyring) {
       peer_certificate(answered.auth_context().get()),
       term == said.end() ? "" : std::string_view(term->second.data(), term->second.size()));
 }
+
+bool is_up(grpc::Channel& channel) { return channel.GetState(false) == GRPC_CHANNEL_READY; }
 
 // Whether a member has said why it serves no such call for now.
 bool is_refusal(const grpc::Status& status) {
@@ -198,6 +146,8 @@ std::shared_ptr<grpc::Channel> EtcdMembers::dial(const Target& target,
   if (const auto latest = security_ ? security_->credentials() : nullptr)
     identity = {latest->authority, latest->key, latest->certificate};
   grpc::ChannelArguments arguments = direct_channel_arguments(kPingInterval, kHandshake);
+  // A host's calls are small, and each of gRPC's probes of the bandwidth would wake a member again.
+  if (security_ && !security_->holder().is_person()) arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   HostPort address = target.address;
   if (const auto all = way ? addresses_of(address) : std::vector<Endpoint>(); all.size() > 1) {
     arguments.SetSslTargetNameOverride(address.host);
@@ -217,6 +167,15 @@ std::shared_ptr<grpc::Channel> EtcdMembers::another_way() {
   return dial(targets_.front(), way);
 }
 
+// A member passes over a connection in its queue whose caller has left.
+void EtcdMembers::drop_dials() {
+  const MutexLock lock(mutex_);
+  for (std::shared_ptr<grpc::Channel>& channel : channels_) {
+    const grpc_connectivity_state state = channel ? channel->GetState(false) : GRPC_CHANNEL_IDLE;
+    if (state != GRPC_CHANNEL_IDLE && state != GRPC_CHANNEL_READY) channel = nullptr;
+  }
+}
+
 bool EtcdMembers::may_redial() {
   const MutexLock lock(mutex_);
   if (Clock::now() < next_redial_) return false;
@@ -227,7 +186,7 @@ bool EtcdMembers::may_redial() {
 Status EtcdMembers::call(const std::string& method, const Message& request, Message& response,
                          bool urgent, bool redial) {
   const size_t first = preferred_;
-  const Channels to_members = channels();
+  Channels to_members = channels();
   const size_t count = to_members.size();
   Expectation expected{count, chosen_};
   std::vector<std::optional<Card>> cards(count);  // From `first` on.
@@ -264,7 +223,9 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
       // Whoever has had a cluster is slow to leave it for another.
       if (started == count)
         silence_counts_at = Clock::now() + (ever_answered_ ? 3 * kSilence : kSilence);
-      Duration silence = urgent && started < count ? kUrgentSilence : kSilence;
+      const bool hurries = urgent && started < count &&
+                           (!fleet_is_large_ || is_up(*to_members[(member + 1) % count]));
+      Duration silence = hurries ? kUrgentSilence : kSilence;
       // Each member that hears a heartbeat takes the host over, after a handshake.
       if (redial && started == 1) silence = first_silence;
       if (!urgent && started >= count) silence = silences.next();
@@ -272,8 +233,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     }
     if (Clock::now() >= next_redial) {
       const size_t member = (first + redialled++) % count;
-      const bool connected = to_members[member]->GetState(false) == GRPC_CHANNEL_READY;
-      if (connected && may_redial()) race.start(member, dial(targets_[member]));
+      if (is_up(*to_members[member]) && may_redial()) race.start(member, dial(targets_[member]));
       next_redial = Clock::now() + kRedial;
     }
     if (const auto url = choose_cluster(cards, Clock::now() >= silence_counts_at)) {
@@ -285,8 +245,17 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
       }
     }
     const Race::Attempt* const ended =
-        race.next_to_end(std::min({next_start, next_redial, next_way, patience.next_look()}));
+        race.next(std::min({next_start, next_redial, next_way, patience.next_look()}));
     if (ended == nullptr) continue;
+    if (!ended->has_ended) {
+      patience.outlast(ended->hold);
+      for (Instant* const next : {&next_start, &next_redial, &next_way})
+        *next = std::max(*next, Clock::now() + ended->hold);
+      race.withdraw_dials();
+      drop_dials();
+      to_members = channels();
+      continue;
+    }
     const Card card = Card::of(ended->context);
     if (card.kind == Card::kLarge) chosen_ = expected.chosen = 0;
     if (auto& known = cards[(ended->member + count - first) % count];
@@ -301,8 +270,10 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
         last_answer_took_ = ended->channel == to_members[first] ? Clock::now() - began : 0s;
       if (security_) note_certificate(ended->context, *security_);
       response.GetReflection()->Swap(&response, ended->response.get());
+      fleet_is_large_ = crowding::is_fleet_large(ended->context);
+      if (fleet_is_large_) drop_dials();
       const MutexLock lock(mutex_);
-      if (channels_[ended->member] == to_members[ended->member])
+      if (!channels_[ended->member] || channels_[ended->member] == to_members[ended->member])
         channels_[ended->member] = ended->channel;
       if (redial && Clock::now() < began + kSilence) {
         redials_.reset();
@@ -317,7 +288,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     // It runs, unlike one whose port is closed, and so a balancer may well keep it in use.
     wants_another_way = count == 1 && card.cluster == 0 &&
                         ended->status.error_code() == grpc::UNAVAILABLE &&
-                        (ended->channel->GetState(false) == GRPC_CHANNEL_READY ||
+                        (is_up(*ended->channel) ||
                          may_be_of_a_handshake(ended->status.error_message()));
     if (is_refusal(ended->status) || (!is_refusal(trouble) && card.cluster == 0))
       trouble = ended->status;

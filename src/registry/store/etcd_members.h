@@ -32,7 +32,7 @@ class EtcdMembers {
   // Starts with the member that answered last. Silence cannot tell a slow member from a frozen one,
   // so after a while the next is asked as well, and the first answer counts: a request may run more
   // than once. With `redial`, or after a call that had no answer at all, a member that stays silent
-  // is also tried on a new connection.
+  // is also tried on a new connection. A crowded member may ask for more patience (crowding.h).
   //
   // A failure that the registry means as its answer comes through, and so does the refusal of a
   // person's certificate, as PERMISSION_DENIED. Any other is UNAVAILABLE, and names its cause.
@@ -54,6 +54,7 @@ class EtcdMembers {
   Channels channels();
   std::shared_ptr<grpc::Channel> dial(const Target& target, std::optional<size_t> way = {}) const;
   std::shared_ptr<grpc::Channel> another_way();  // Null if none is to be tried.
+  void drop_dials();
   bool may_redial();
   Status check_admitted(const std::vector<grpc::Status>& failures, bool waits) const;
   Status explain(const grpc::Status& trouble, const std::vector<grpc::Status>& failures) const;
@@ -75,6 +76,7 @@ class EtcdMembers {
   std::atomic<bool> unanswered_ = false;
   std::atomic<size_t> preferred_ = 0;
   std::atomic<uint64_t> chosen_ = 0;  // See strays.h.
+  std::atomic<bool> fleet_is_large_ = false;  // See crowding.h.
   std::atomic<bool> ever_answered_ = false;
   // Of the last call with `redial`, if its first try was answered.
   std::atomic<Duration> last_answer_took_{0s};

@@ -71,7 +71,7 @@ class KeysService final : public store::Keys::Service {
                         store::Reply* reply) override {
     return to_grpc([&]() -> Status {
       RETURN_IF_ERROR(server_.check_meant(*context));
-      ASSIGN_OR_RETURN(const LowestRank::Place place, server_.lowest_rank().enter());
+      ASSIGN_OR_RETURN(const PeoplesCalls::Place place, server_.peoples_calls().enter());
       ASSIGN_OR_RETURN(const Caller caller, server_.admit_after_roll_call());
       // Another member has answered, or the caller has given up.
       if (context->IsCancelled()) return absl::CancelledError();

@@ -98,15 +98,32 @@ Result<Report> pick(const Client& client, const TemplateFlags& flags) {
 struct CopyFlags {
   std::string name;
   std::vector<std::string> hosts;
+  Selector selector;
   uint64_t bandwidth_bits_per_s = 0;
 };
 
 Result<Report> copy(const Client& client, const CopyFlags& flags) {
-  const std::set<std::string> hosts(flags.hosts.begin(), flags.hosts.end());
+  if (flags.hosts.empty() == flags.selector.empty())
+    return invalid("name the hosts with either --to or --selector");
+  std::set<std::string> hosts(flags.hosts.begin(), flags.hosts.end());
+  std::vector<std::string> down;
+  if (!flags.selector.empty()) {
+    ASSIGN_OR_RETURN(const auto picked, published_hosts(client, {flags.selector}));
+    if (picked.empty()) return invalid("no host has the labels {}", format_labels(flags.selector));
+    for (const api::Host& host : picked) {
+      if (host.state() == api::Host::UNREACHABLE) {
+        down.push_back(host.name());
+      } else {
+        hosts.insert(host.name());
+      }
+    }
+  }
   ASSIGN_OR_RETURN(
       const std::vector<api::Template> copies,
       copy_template(client, flags.name, {hosts.begin(), hosts.end()}, flags.bandwidth_bits_per_s));
-  return Report{as_json(copies), format_list(copies)};
+  for (const std::string& host : down)
+    tell(fmt::format("caravan: not copied: host {} is unreachable\n", host));
+  return Report{as_json(copies), format_list(copies), down.empty() ? Exit::kDone : Exit::kFailed};
 }
 
 Result<Report> prune(const Client& client, const PruneOrder& order) {
@@ -156,12 +173,13 @@ void add_create(Program& program, CLI::App& group) {
 void add_copy(Program& program, CLI::App& group) {
   CLI::App& command =
       add_command(group, "copy", "Give hosts a template ahead of time, from any that holds it",
-                  "caravan template copy web --to h2 h3 --bandwidth 200mbit");
+                  "caravan template copy web --to h2 h3 --bandwidth 200mbit\n"
+"caravan template copy web --selector site=oslo");
   CopyFlags& flags = program.on<CopyFlags>(command, copy);
   add_name(command, "name", "template", flags.name, "The template")->required();
   add_name(command, "--to", "host", flags.hosts, "The hosts to give it to")
-      ->delimiter(',')
-      ->required();
+      ->delimiter(',');
+  add_labels(command, "--selector", flags.selector, "Or all hosts with this label");
   add_bandwidth_flag(command, [&](uint64_t rate) { flags.bandwidth_bits_per_s = rate; });
 }
 

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/views/json_list.h"
 #include "cli/views/table.h"
 #include "cli/views/views.h"
 #include "control/client/apply.h"
@@ -150,7 +151,7 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
   return make(client, flags, parent.pages());
 }
 
-Result<Report> list(const Client& client, const VmFilter& filter) {
+Result<Report> list(const Client& client, const VmFilter& filter, bool json) {
   if (client.is_direct() && filter.selector.empty() && filter.labels.empty()) {
     ASSIGN_OR_RETURN(std::vector<api::Vm> vms, client.direct_agent().list_vms());
     std::erase_if(vms, [&](auto& vm) { return !filter.host.empty() && vm.host() != filter.host; });
@@ -166,7 +167,7 @@ Result<Report> list(const Client& client, const VmFilter& filter) {
   ASSIGN_OR_RETURN(vms, with_unrecorded(client, std::move(vms), filter));
   if (std::ranges::any_of(vms, &api::Vm::published))
     tell("As the hosts last published them, so steps may be minutes old; --live asks each host.\n");
-  return report_list(vms);
+  return Report{.text = json ? json_text_of(vms) : format_list(vms)};
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
@@ -350,7 +351,9 @@ void add_vm_commands(Program& program) {
   add_create_and_clone(program, group);
 
   CLI::App& listing = add_command(group, "list", "List the VMs", "caravan vm list --host h1");
-  VmFilter& filter = program.on<VmFilter>(listing, list);
+  VmFilter& filter = program.on<VmFilter>(listing, [&](const Client& client, const VmFilter& given) {
+    return list(client, given, program.wants_json());
+  });
   add_name(listing, "--host", "host", filter.host, "Only this host's");
   add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
   add_labels(listing, "--label", filter.labels, "Only those that have this label themselves");

@@ -90,9 +90,11 @@ void note_unknown_figures(Json& host) {
 Json as_json(const Message& message) {
   Json object = Json::object();
   const google::protobuf::Descriptor& type = *message.GetDescriptor();
-  for (int i = 0; i < type.field_count(); ++i) {
-    object[type.field(i)->name()] = field_of(message, *type.field(i));
-  }
+  // It is a vector, which would look for each name, and copy all values whenever it grew.
+  auto& fields = object.get_ref<Json::object_t&>();
+  fields.reserve(type.field_count());
+  for (int i = 0; i < type.field_count(); ++i)
+    fields.emplace_back(type.field(i)->name(), field_of(message, *type.field(i)));
   for (const std::string name : object.value("unknown_figures", Json::array())) object.erase(name);
   if (type.full_name() == "caravan.api.Host") note_unknown_figures(object);
   return object;

@@ -15,11 +15,19 @@ std::string format_table(const std::vector<Row>& rows) {
     for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
   }
   std::string text;
+  std::string line;
   for (const Row& row : rows) {
-    std::string line;
-    for (size_t i = 0; i < row.size(); ++i) line += fmt::format("{:{}}", row[i], widths[i] + kGap);
+    line.clear();
+    for (size_t i = 0; i < row.size(); ++i) {
+      const size_t width = widths[i] + kGap;
+      if (std::ranges::all_of(row[i], absl::ascii_isascii)) {
+        line.append(row[i]).append(width - row[i].size(), ' ');
+      } else {
+        line += fmt::format("{:{}}", row[i], width);
+      }
+    }
     absl::StripTrailingAsciiWhitespace(&line);
-    text += line + "\n";
+    text.append(line).push_back('\n');
   }
   return text;
 }

@@ -255,12 +255,29 @@ Result<std::vector<Sighting>> look(const Client& client, const std::vector<recor
   return sightings;
 }
 
+using Rosters = std::map<std::string, records::Roster>;
+
+// A few calls at a time, so that the member's work overlaps with the decoding here.
+Result<Rosters> rosters_of(const Client& client, const std::set<std::string>& hosts) {
+  constexpr size_t kCalls = 4;
+  constexpr size_t kHostsOfACall = 600;
+  std::vector<std::set<std::string>> shares(std::min(kCalls, hosts.size() / kHostsOfACall + 1));
+  for (size_t i = 0; const std::string& host : hosts) shares[i++ % shares.size()].insert(host);
+  const auto ask = [&](const auto& some) { return client.registry().rosters(some); };
+  Rosters all;
+  for (Result<Rosters>& some : map_in_parallel(shares, ask)) {
+    RETURN_IF_ERROR(some.status());
+    all.merge(*some);
+  }
+  return all;
+}
+
 // The VMs that are in no roster are those that are moving, new or lost.
 Result<std::vector<Sighting>> look_in_rosters(const Client& client,
                                               const std::vector<records::Vm>& records) {
   std::set<std::string> owners;
   for (const records::Vm& record : records) owners.insert(record.host());
-  ASSIGN_OR_RETURN(auto rosters, client.registry().rosters(owners));
+  ASSIGN_OR_RETURN(auto rosters, rosters_of(client, owners));
   std::vector<Sighting> sightings;
   sightings.reserve(records.size());
   std::vector<records::Vm> unlisted;
@@ -278,7 +295,7 @@ Result<std::vector<Sighting>> look_in_rosters(const Client& client,
   ASSIGN_OR_RETURN(const std::vector<Sighting> asked, look_for(client, unlisted));
   const auto first_asked = sightings.insert(sightings.end(), asked.begin(), asked.end());
   std::ranges::inplace_merge(sightings, first_asked, {},
-                             [](const Sighting& each) { return each.record.name(); });
+                             [](const Sighting& each) -> const std::string& { return each.record.name(); });
   return sightings;
 }
 

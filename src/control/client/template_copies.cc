@@ -35,21 +35,60 @@ std::string take_back(const Client& client, const api::FetchTemplateRequest& req
   return text;
 }
 
+std::string site_of(const HostEntry& host) {
+  const auto site = host.record.labels().find("site");
+  return site == host.record.labels().end() ? "" : site->second;
+}
+
+// A host asks its own site's holders first. So in a site that has none, one host fetches the
+// template before the others begin, and it crosses into that site once.
+Result<std::vector<Result<api::Template>>> fetch_by_sites(
+    const Client& client, const api::FetchTemplateRequest& request, uint64_t pages,
+    const std::vector<std::string>& names) {
+  const auto hosts = map_in_parallel(names, [&](const auto& name) { return client.host(name); });
+  std::vector<size_t> waiting;
+  for (const Result<HostEntry>& host : hosts) {
+    RETURN_IF_ERROR(host.status());
+    waiting.push_back(waiting.size());
+  }
+  Names stocked;
+  if (hosts.size() > 1) {
+    ASSIGN_OR_RETURN(const auto holders, client.registry().holders_of(request.name()));
+    for (const HostEntry& holder : holders) stocked.insert(site_of(holder));
+  }
+
+  std::vector<Result<api::Template>> copies(hosts.size());
+  while (!waiting.empty()) {
+    Names entered;
+    std::vector<size_t> now;
+    for (const size_t i : std::exchange(waiting, {})) {
+      const std::string site = site_of(*hosts[i]);
+      (stocked.contains(site) || entered.insert(site).second ? now : waiting).push_back(i);
+    }
+    const std::vector<Status> outcomes = map_in_parallel(now, [&](size_t i) {
+      const records::Host& host = hosts[i]->record;
+      copies[i] = client.agent(host.name(), host.api_address(), host.version())
+                      .fetch_template(request, pages);
+      return copies[i].status();
+    });
+    for (size_t k = 0; k < now.size(); ++k) {
+      if (outcomes[k].ok()) stocked.insert(site_of(*hosts[now[k]]));
+    }
+  }
+  return copies;
+}
+
 }  // namespace
 
 Result<Templates> copy_template(const Client& client, const std::string& name,
                                 const std::vector<std::string>& hosts,
                                 uint64_t bandwidth_bits_per_s) {
   ASSIGN_OR_RETURN(const records::Template record, client.registry().find_template(name));
-  for (const std::string& host : hosts) RETURN_IF_ERROR(client.host(host).status());
   api::FetchTemplateRequest request;
   request.set_name(name);
   request.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
   if (hosts.size() > 1) request.set_id(fresh_seed() | 1);
-  const auto copies = map_in_parallel(hosts, [&](const std::string& host) -> Result<api::Template> {
-    ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
-    return agent.fetch_template(request, record.pages());
-  });
+  ASSIGN_OR_RETURN(const auto copies, fetch_by_sites(client, request, record.pages(), hosts));
 
   Templates made;
   Status first_failure;

@@ -42,13 +42,18 @@ std::vector<records::Vm> records_of(const std::vector<Sighting>& sightings) {
   return records;
 }
 
-Result<Vms> to_vms(const Client& client, const Result<std::vector<Sighting>>& sightings) {
+Result<Vms> to_vms(const Client& client, Result<std::vector<Sighting>> sightings) {
   if (!sightings.ok()) return sightings.status();
-  ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), records_of(*sightings)));
-  Vms vms;
-  for (const Sighting& sighting : *sightings) {
-    const Labels& own = labels.at(sighting.record.name());
-    vms.emplace_back(sighting.vm).mutable_labels()->insert(own.begin(), own.end());
+  std::vector<records::Vm> records(sightings->size());
+  Vms vms(sightings->size());
+  for (size_t i = 0; Sighting& sighting : *sightings) {
+    records[i].Swap(&sighting.record);
+    vms[i++].Swap(&sighting.vm);
+  }
+  ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), records));
+  for (size_t i = 0; i < vms.size(); ++i) {
+    const Labels& own = labels.at(records[i].name());
+    if (!own.empty()) vms[i].mutable_labels()->insert(own.begin(), own.end());
   }
   return vms;
 }

@@ -72,7 +72,8 @@ Result<Ownership> Ownership::read_hosts(Store& store, const std::set<std::string
 
 void Ownership::add(const Snapshot& snapshot) {
   for (const auto& [key, entry] : snapshot.entries) {
-    if (const auto vm = decode<records::Vm>(snapshot, key); vm.ok()) vms_[vm->name()] = *vm;
+    if (Result<records::Vm> vm = decode<records::Vm>(snapshot, key); vm.ok())
+      vms_.try_emplace(vms_.end(), vm->name())->second.Swap(&*vm);
   }
   for (const records::Migration& move : moves_) {
     for (const records::Vm& before : move.vms()) {

@@ -3,8 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
-#include <thread>
-
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
@@ -24,6 +22,7 @@ struct CertsFlags {
   std::vector<std::string> etcd_addresses;
   bool etcd = false;
   bool authority = false;
+  bool signer = false;
   Life life;
 
   bool names_nobody() const { return holders().empty() && !etcd && !authority; }
@@ -170,10 +169,7 @@ Result<Issued> issue_one(const CertsFlags& flags) {
 
 Result<Report> issue(const CertsFlags& flags) {
   ASSIGN_OR_RETURN(const Issued issued, issue_one(flags));
-  // A key that is made in the second of a revocation is dated in the next. No revocation that
-  // follows this command may seem to be earlier than that.
-  std::this_thread::sleep_for(
-      std::min<Duration>(issued.key_made_unix_s * 1s - unix_ms() * 1ms, 1s));
+  wait_until_key_is_made(issued);
   const std::string stem = issued.file.stem();
   const std::string folder =
       issued.holder.is_person() ? issued.file.parent_path().string() : flags.directory;
@@ -192,9 +188,23 @@ Result<Report> issue(const CertsFlags& flags) {
   return report;
 }
 
+Result<Report> make_signer(const CertsFlags& flags) {
+  if (!flags.holders().empty() || !flags.etcd_addresses.empty() || flags.life)
+    return invalid("give --signer by itself");
+  ASSIGN_OR_RETURN(const Issued issued, issue_signer(flags.directory));
+  return Report{
+      Json{{"certs", flags.directory},
+           {"files", Json::array({"signer.crt", "signer.key"})},
+           {"expires_unix_ms", issued.expires_unix_ms}},
+      fmt::format("Made signer.crt and signer.key in {}. Put them beside each member's etcd.crt.\n"
+                  "Members then admit hosts that have tokens, and renew hosts' certificates.\n",
+                  flags.directory)};
+}
+
 // `files` names those of all, and the other fields describe the first.
 Result<Report> issue_all(const CertsFlags& flags, const Program&) {
   if (flags.directory.empty()) return invalid("name the folder that `caravan certs init` made");
+  if (flags.signer) return make_signer(flags);
   if (flags.holders().size() < 2 || !flags.etcd_addresses.empty()) return issue(flags);
   Report all;
   for (const Principal& holder : flags.holders()) {
@@ -241,6 +251,8 @@ Result<std::vector<Issued>> choose_for_renewal(const CertsFlags& flags, const fs
 void warn_of_hosts_left_out(const Client& client, const std::set<Principal>& renewed) {
   std::set<std::string> left = hosts_of_fleet(client).value_or(std::set<std::string>());
   for (const std::string& host : hosts_among(renewed)) left.erase(host);
+  for (const std::string& host : joined_hosts(client).value_or(std::vector<std::string>()))
+    left.erase(host);  // The members renew it.
   if (left.empty()) return;
   warn(
       "these hosts are not renewed, since this folder has no certificate of theirs, or only a "
@@ -311,6 +323,14 @@ Status check_revoker(const fs::path& certs, const fs::path& directory,
   return caller->vet(caller->credentials()->certificate).status();
 }
 
+// One that has joined may have yet to start its agent, or have been deleted.
+Result<std::set<std::string>> revocable_hosts(const Client& client) {
+  ASSIGN_OR_RETURN(std::set<std::string> names, hosts_of_fleet(client));
+  ASSIGN_OR_RETURN(const std::vector<std::string> joined, joined_hosts(client));
+  names.insert(joined.begin(), joined.end());
+  return names;
+}
+
 Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
   const std::set<Principal> holders = flags.holders();
@@ -327,7 +347,7 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   const Result<Client> client =
       settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
   const Status fetched = client.ok() ? fetch_revocations(*client, directory) : client.status();
-  const Result<std::set<std::string>> fleet = fetched.ok() ? hosts_of_fleet(*client) : fetched;
+  const Result<std::set<std::string>> fleet = fetched.ok() ? revocable_hosts(*client) : fetched;
   if (absl::IsPermissionDenied(fleet.status())) return fleet.status();
   RETURN_IF_ERROR(
       revoke_certificates(directory, holders, fleet.ok() ? std::optional(*fleet) : std::nullopt));
@@ -409,6 +429,10 @@ void add_certs_commands(Program& program) {
   issuing.add_option("--etcd-address", issued.etcd_addresses, "etcd, reached at these addresses")
       ->delimiter(',')
       ->allow_extra_args(false);
+  // This spares each host the copying of a key, and its yearly renewal. It is off because whoever
+  // then controls a member can pass for any host. Turn it on unless the members are less trusted
+  // than the hosts. See journal/joining.md.
+  issuing.add_flag("--signer", issued.signer, "The members' key for admitting and renewing hosts");
   add_parsed(issuing, "--valid-for", "TIME", issued.life, parse_life,
              "Default: 90d for a person, and 365d for a host or etcd");
 

@@ -96,6 +96,7 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
 
 // It warns of a certificate that is near its end.
 Result<Client> connect_with(const Settings& settings);
+Status start_grpc();  // That does it, and so must a command that makes a channel without it.
 // For what a command has done straight in etcd. What an agent is asked to do, it records itself.
 void record(const Client& client, const Deed& deed);
 
@@ -119,12 +120,14 @@ void add_etcd_commands(Program& program);
 void add_events_command(Program& program);
 void add_fleet_commands(Program& program);
 void add_host_commands(Program& program);
+void add_join_command(Program& program);
 void add_member_commands(Program& program, CLI::App& group);
 void add_migration_commands(Program& program);
 void add_rebalance(Program& program, CLI::App& group);
 void add_rule_commands(Program& program);  // After the VMs'.
 void add_scenario_commands(Program& program);
 void add_template_commands(Program& program);
+void add_token_commands(Program& program);
 void add_vm_commands(Program& program);
 void add_console_command(Program& program, CLI::App& vm_group);
 void add_web_command(Program& program);

@@ -1,2 +1,3 @@
 caravan_proto(member GRPC)
-caravan_library(member USES caravan::web caravan::member_proto)
+caravan_proto(joining GRPC)
+caravan_library(member USES caravan::web caravan::member_proto caravan::joining_proto)

@@ -20,9 +20,11 @@
 #include "member/client.h"
 #include "member/folder.h"
 #include "member/health.h"
+#include "member/joining_service.h"
 #include "member/notes.h"
 #include "member/pace.h"
 #include "member/peer_port.h"
+#include "member/renewer.h"
 #include "member/service.h"
 #include "member/upkeep.h"
 #include "registry/store/catalogue.h"
@@ -81,6 +83,7 @@ class Process {
   const std::shared_ptr<EtcdSocket> socket_;
   const std::shared_ptr<Catalogue> store_;
   Notes notes_;
+  Renewer renewer_{*store_, options_.security, options_.certs};
   RegistryServer* server_ = nullptr;
   bool leads_ = false;  // No majority worked as its etcd started.
   std::atomic<Agreement> agreement_ = Agreement::kUnknown;
@@ -101,11 +104,17 @@ Status Process::run() {
            [&](auto& vet) { return socket_->unlock(folder_.run() / Folder::kKeyName, vet); },
        .open = [&] { return open_registry(); },
        .note_host = [&](const std::string& host) { notes_.note_host(host); },
+       .note_certificate =
+           [&](const Certificate& shown, const grpc::ServerContext& call) {
+             if (Renewer::is_ripe(shown))
+               renewer_.note(shown, peer_certificate(call.auth_context().get()));
+           },
        .is_slow = [&] { return !pace_keeper_.pace().fault().empty(); },
        .store_for_call = [&] { return store_->for_one_call(); },
        .members = options_.peers.all().size(),
        .cluster_id = [&] { return cluster_id_.load(); }});
   server_ = &server;
+  server.add(make_joining_service(server, options_.certs));
   server.add(make_service(server, etcd_, pace_keeper_, [&] { return describe(); }));
   RETURN_IF_ERROR(server.listen(options_.listen));
   HttpServer http({});
@@ -291,6 +300,7 @@ void Process::tend(Notifier& over) {
     if (!over.wait(kUpkeepPause)) return;
     Status outcome = upkeep.step();
     outcome.Update(notes_.tend());
+    outcome.Update(renewer_.renew_some());
     const Duration pause = folder_.has_copy() ? copys_pause_ : kComparisonPause;
     if (agreement_ == Agreement::kDisputed || Clock::now() > compared_at_ + pause)
       outcome.Update(compare());

@@ -183,7 +183,8 @@ class ApiServer::Call final : public hooks::Interceptor, public VettedCall {
  private:
   void vet() {
     gate_.vet(context_, *this);
-    counted_ = shown && shown->holder.role == Role::kViewer;
+    // A token's holder shares the viewers' limits.
+    counted_ = shown && (shown->holder.role == Role::kViewer || shown->holder.role == Role::kToken);
     trusted_ = verdict.ok() && !counted_;
     if (counted_ && gate_.viewers_calls++ >= kMostViewersCalls) {
       verdict = error(Code::kResourceExhausted,

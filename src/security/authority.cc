@@ -191,6 +191,18 @@ Result<Issued> issue_etcd_certificate(const fs::path& directory,
   return issue(directory, {Role::kEtcd, "etcd"}, fmt::to_string(fmt::join(names, ",")), life);
 }
 
+Result<Issued> issue_signer(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  ASSIGN_OR_RETURN(const Certificate own, Certificate::parse(to_pem(*authority.certificate)));
+  return issue(directory, own.holder, "", {});
+}
+
+Result<Credentials> issue_token(const fs::path& directory, const std::string& id, Duration life) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  const Identity made = make_identity({{Role::kToken, id}, "", life}, &authority);
+  return Credentials{to_pem(*authority.certificate), to_pem(*made.certificate), to_pem(*made.key)};
+}
+
 Result<Issued> renew_certificate(const fs::path& directory, const Issued& old, Life life) {
   ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
   ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));

@@ -8,6 +8,7 @@
 //   operator-NAME/  viewer-NAME/   a folder for one person, with ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
 //   etcd.crt  etcd.key             for the members
+//   signer.crt  signer.key         for members that admit and renew hosts; see signer.h
 //   issued/ROLE-NAME/SERIAL        the ledger: every certificate, since any may still be in use
 //
 // Each holder needs only ca.crt and its own pair. Only issuing, renewing and revoking need ca.key.
@@ -38,6 +39,10 @@ Result<Issued> issue_certificate(const std::filesystem::path& directory, const P
                                  Life life = {});
 Result<Issued> issue_etcd_certificate(const std::filesystem::path& directory,
                                       std::span<const std::string> addresses, Life life = {});
+Result<Issued> issue_signer(const std::filesystem::path& directory);
+// It is not kept in the folder, since its record in etcd says whether it holds.
+Result<Credentials> issue_token(const std::filesystem::path& directory, const std::string& id,
+                                Duration life);
 
 // The same key, for another term. A life that was shorter than usual stays so. Nothing secret is
 // made, so the result can travel by any way. If `old` has been replaced since it was read, this

@@ -35,9 +35,9 @@ Step finish(SSL& connection, Instant deadline, const std::function<int()>& step)
   }
 }
 
-std::string fault_of_peer(X509& shown, const HostPort& peer, const Credentials& own) {
+std::string fault_of_peer(X509& shown, X509* signer, const HostPort& peer, const Credentials& own) {
   const Result<Certificate> certificate = Certificate::parse(to_pem(shown));
-  if (!certificate.ok() || !signed_by(parse_certificate(own.authority).get(), &shown)) {
+  if (!certificate.ok() || !signed_by(parse_certificate(own.authority).get(), &shown, signer)) {
     return "its certificate is from another authority than this machine's ca.crt; check the "
            "address, and the certificates at both ends";
   }
@@ -87,6 +87,8 @@ std::string shake_hands(const HostPort& peer, const Security& security) {
   static constexpr std::array<unsigned char, 3> kHttp2 = {2, 'h', '2'};
   SSL_set_alpn_protos(connection.get(), kHttp2.data(), kHttp2.size());
   SSL_use_certificate(connection.get(), parse_certificate(own->certificate).get());
+  if (const OpenSsl<X509> own_signer = parse_signer(own->certificate))
+    SSL_add1_chain_cert(connection.get(), own_signer.get());
   SSL_use_PrivateKey(connection.get(), parse_key(own->key).get());
   SSL_set_fd(connection.get(), socket->get());
 
@@ -98,7 +100,8 @@ std::string shake_hands(const HostPort& peer, const Security& security) {
                ? "it does not speak TLS; check the address, and whether it runs with --insecure"
                : "";
   }
-  if (std::string fault = fault_of_peer(*shown, peer, *own); !fault.empty()) return fault;
+  X509* const signer = sk_X509_value(SSL_get_peer_cert_chain(connection.get()), 1);
+  if (std::string fault = fault_of_peer(*shown, signer, peer, *own); !fault.empty()) return fault;
   // A server of HTTP/2 speaks first, once it has accepted the client's certificate.
   char first = 0;
   if (step == Step::kDone)

@@ -85,6 +85,7 @@ Result<Issued> Issued::of(const X509& certificate, const fs::path& file) {
 IdentityFiles files_of(const fs::path& directory, const Principal& holder) {
   if (holder.role == Role::kHost) return IdentityFiles::of_host(directory, holder.name);
   if (holder.role == Role::kEtcd) return IdentityFiles::of_etcd(directory);
+  if (holder.role == Role::kAuthority) return IdentityFiles::of_signer(directory);
   const bool first = holder == Principal{Role::kOperator, kFirstOperator};
   return IdentityFiles::of_operator(first ? directory : directory / stem_of(holder));
 }

@@ -53,7 +53,7 @@ def begin_long_dry_run(channel):
 def test_the_walks_below_know_every_service():
     text = "".join(f.read_text() for f in (ROOT / "proto").glob("*.proto") if f.stem != "etcd")
     services = set(re.findall(r"^service (\w+)", text, re.MULTILINE))
-    assert services == {"Agent", "Drains", "Keys", "Hosts", "Member"}
+    assert services == {"Agent", "Drains", "Keys", "Hosts", "Member", "Joining"}
 
 
 def test_each_call_that_changes_a_host_is_refused_to_a_viewer_and_is_an_event(cluster):
@@ -171,7 +171,7 @@ def test_a_viewer_changes_nothing_by_any_call_of_a_member(cluster):
     with channel_to(cluster, cluster.etcd, NOC) as noc:
         admitted = {
             name
-            for service in ("Keys", "Hosts", "Member")
+            for service in ("Keys", "Hosts", "Member", "Joining")
             for name in methods_in(service)
             if code_of(begin(noc, name, "", service)) != grpc.StatusCode.PERMISSION_DENIED
         }

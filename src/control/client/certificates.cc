@@ -5,7 +5,7 @@
 
 #include "control/client/parallel.h"
 #include "registry/records/access.h"
-#include "registry/records/keys.h"
+#include "registry/records/joining_keys.h"
 #include "registry/recovery/generation.h"
 #include "security/grpc_security.h"
 
@@ -121,6 +121,16 @@ Result<std::set<std::string>> hosts_of_fleet(const Client& client) {
   std::set<std::string> names(recovery.awaited.begin(), recovery.awaited.end());
   for (const HostEntry& host : listed) names.insert(host.record.name());
   return names;
+}
+
+Result<std::vector<std::string>> joined_hosts(const Client& client) {
+  ASSIGN_OR_RETURN(const Snapshot found, client.store().read({KeyRange::under(keys::joined())}));
+  return names_under(found, keys::joined());
+}
+
+void wait_until_key_is_made(const Certificate& certificate) {
+  std::this_thread::sleep_for(
+      std::min<Duration>(certificate.key_made_unix_s * 1s - unix_ms() * 1ms, 1s));
 }
 
 Result<Delivery> deliver_revocations(const Client& client, const std::filesystem::path& directory,

@@ -34,6 +34,11 @@ Result<bool> publish_renewals(const Client& client, std::span<const Issued> host
 
 // All that the registry lists or awaits.
 Result<std::set<std::string>> hosts_of_fleet(const Client& client);
+Result<std::vector<std::string>> joined_hosts(const Client& client);  // With tokens.
+
+// A key that is made in the second of a revocation is dated in the next. No revocation that follows
+// the command which made it may seem to be earlier than that.
+void wait_until_key_is_made(const Certificate& certificate);
 
 // Once they are published. These ask the agents themselves, and wait for them for some seconds at
 // most. Every host of the fleet must confirm a list, but for those that are just `revoked`, if no

@@ -174,11 +174,10 @@ void add_copy(Program& program, CLI::App& group) {
   CLI::App& command =
       add_command(group, "copy", "Give hosts a template ahead of time, from any that holds it",
                   "caravan template copy web --to h2 h3 --bandwidth 200mbit\n"
-"caravan template copy web --selector site=oslo");
+                  "caravan template copy web --selector site=oslo");
   CopyFlags& flags = program.on<CopyFlags>(command, copy);
   add_name(command, "name", "template", flags.name, "The template")->required();
-  add_name(command, "--to", "host", flags.hosts, "The hosts to give it to")
-      ->delimiter(',');
+  add_name(command, "--to", "host", flags.hosts, "The hosts to give it to")->delimiter(',');
   add_labels(command, "--selector", flags.selector, "Or all hosts with this label");
   add_bandwidth_flag(command, [&](uint64_t rate) { flags.bandwidth_bits_per_s = rate; });
 }

@@ -351,9 +351,10 @@ void add_vm_commands(Program& program) {
   add_create_and_clone(program, group);
 
   CLI::App& listing = add_command(group, "list", "List the VMs", "caravan vm list --host h1");
-  VmFilter& filter = program.on<VmFilter>(listing, [&](const Client& client, const VmFilter& given) {
-    return list(client, given, program.wants_json());
-  });
+  VmFilter& filter =
+      program.on<VmFilter>(listing, [&](const Client& client, const VmFilter& given) {
+        return list(client, given, program.wants_json());
+      });
   add_name(listing, "--host", "host", filter.host, "Only this host's");
   add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
   add_labels(listing, "--label", filter.labels, "Only those that have this label themselves");

@@ -64,8 +64,9 @@ Status Renewer::renew(const Signer& signer, const std::string& pem) {
       there.ok() && there->expires_unix_ms > old.expires_unix_ms &&
       is_key_of(key, *parse_certificate(waiting)))
     return ok();
-  ASSIGN_OR_RETURN(const std::string renewal, signer.certify_host(holder->name, key, next_life(old),
-                                                                  generation_of(old.serial), old.key_made_unix_s));
+  ASSIGN_OR_RETURN(const std::string renewal,
+                   signer.certify_host(holder->name, key, next_life(old), generation_of(old.serial),
+                                       old.key_made_unix_s));
   return store_
       .transact({{Condition::not_written_since(slot, found.revision)}, {{slot.begin, renewal}}})
       .status();

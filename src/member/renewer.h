@@ -1,8 +1,8 @@
 #pragma once
 
 // Renews the certificates that hosts show with their heartbeats, if this member has a signer. A
-// renewal keeps the key, its date and the generation, so a revocation covers it whenever it was made. It is
-// left in etcd, and the next heartbeat brings it.
+// renewal keeps the key, its date and the generation, so a revocation covers it whenever it was
+// made. It is left in etcd, and the next heartbeat brings it.
 
 #include <deque>
 #include <filesystem>

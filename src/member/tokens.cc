@@ -5,8 +5,8 @@
 #include "base/endpoint.h"
 #include "registry/records/access.h"
 #include "registry/records/events.h"
-#include "registry/recovery/generation.h"
 #include "registry/records/joining_keys.h"
+#include "registry/recovery/generation.h"
 
 namespace caravan::member {
 namespace {
@@ -161,7 +161,8 @@ Result<std::string> admit_host(Store& store, const Signer& signer, const Keyring
       if (found.has(sign.begin)) return taken(host);
       write.conditions.push_back(Condition::absent(sign));
     }
-    ASSIGN_OR_RETURN(pem, signer.certify_host(host, *key, usual_life(Role::kHost), generation, key_made));
+    ASSIGN_OR_RETURN(
+        pem, signer.certify_host(host, *key, usual_life(Role::kHost), generation, key_made));
     token.terms.add_joined(host);
     write.writes = {{keys::token(id), token.terms.SerializeAsString()}, {keys::joined(host), pem}};
     ASSIGN_OR_RETURN(const bool applied, try_write(store, write));

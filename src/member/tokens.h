@@ -16,7 +16,8 @@
 
 namespace caravan::member {
 
-// `in_folder` is what the authority's folder has issued. This fills in the rest of the terms, and erases the records of tokens that have expired.
+// `in_folder` is what the authority's folder has issued. This fills in the rest of the terms, and
+// erases the records of tokens that have expired.
 Status add_token(Store& store, const std::string& id, joining::Terms terms,
                  const std::vector<Issued>& in_folder, const Revocations& revoked);
 Status delete_token(Store& store, const std::string& id);

@@ -50,8 +50,8 @@ class JoiningTest : public testing::Test {
 TEST_F(JoiningTest, TheSignersKeyVouchesForHostsAlone) {
   const Identity signer = must(read_identity(IdentityFiles::of_signer(folder_)));
   const OpenSsl<X509> root = parse_certificate(member_->credentials()->authority);
-  for (const Role role : {Role::kAuthority, Role::kEtcd, Role::kOperator,
-                          Role::kViewer, Role::kHost, Role::kToken}) {
+  for (const Role role :
+       {Role::kAuthority, Role::kEtcd, Role::kOperator, Role::kViewer, Role::kHost, Role::kToken}) {
     const Identity made = make_identity({{role, "x"}, "", 1h}, &signer);
     EXPECT_EQ(signed_by(root.get(), made.certificate.get(), signer.certificate.get()),
               role == Role::kHost);

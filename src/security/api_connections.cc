@@ -47,7 +47,8 @@ void ApiConnections::note(const Endpoint& peer, Principal::Role role) {
   const MutexLock lock(mutex_);
   const auto found = std::ranges::find(unknown_, peer, &Connection::peer);
   if (found == unknown_.end()) return;
-  if (role != Principal::Role::kViewer && role != Principal::Role::kToken) return static_cast<void>(unknown_.erase(found));
+  if (role != Principal::Role::kViewer && role != Principal::Role::kToken)
+    return static_cast<void>(unknown_.erase(found));
   make_room(viewers_, kMostOfAKind);
   viewers_.splice(viewers_.end(), unknown_, found);
 }

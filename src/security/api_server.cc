@@ -145,8 +145,7 @@ class ApiServer::Gate {
 // gRPC makes one for each call, on the thread that will serve it, before it decodes the request.
 class ApiServer::Call final : public hooks::Interceptor, public VettedCall {
  public:
-  Call(Gate& gate, hooks::ServerRpcInfo& info)
-      : gate_(gate), context_(*info.server_context()) {
+  Call(Gate& gate, hooks::ServerRpcInfo& info) : gate_(gate), context_(*info.server_context()) {
     method = info.method();
     current = this;
     using Type = hooks::ServerRpcInfo::Type;
@@ -173,8 +172,7 @@ class ApiServer::Call final : public hooks::Interceptor, public VettedCall {
       batch->GetSendTrailingMetadata()->emplace(Keyring::kTermKey, gate_.keyring->term());
     // A service of gRPC's own, such as reflection, does not ask for its admission.
     if ((begins || hears) && method.starts_with("/grpc.") && !verdict.ok()) {
-      grpc_call_cancel_with_status(context_.c_call(),
-                                   static_cast<grpc_status_code>(verdict.code()),
+      grpc_call_cancel_with_status(context_.c_call(), static_cast<grpc_status_code>(verdict.code()),
                                    message_of(verdict).c_str(), nullptr);
     }
     batch->Proceed();
@@ -188,7 +186,7 @@ class ApiServer::Call final : public hooks::Interceptor, public VettedCall {
     trusted_ = verdict.ok() && !counted_;
     if (counted_ && gate_.viewers_calls++ >= kMostViewersCalls) {
       verdict = error(Code::kResourceExhausted,
-                       "viewers have {} calls under way, which is the most", kMostViewersCalls);
+                      "viewers have {} calls under way, which is the most", kMostViewersCalls);
     }
   }
 
@@ -213,7 +211,8 @@ class ApiServer::Call final : public hooks::Interceptor, public VettedCall {
 
 class ApiServer::Calls final : public hooks::ServerInterceptorFactoryInterface {
  public:
-  Calls(std::shared_ptr<Gate> gate, std::string held) : gate_(std::move(gate)), held_(std::move(held)) {}
+  Calls(std::shared_ptr<Gate> gate, std::string held)
+      : gate_(std::move(gate)), held_(std::move(held)) {}
 
   // A method that nobody serves has no name, and gRPC refuses the call by itself.
   hooks::Interceptor* CreateServerInterceptor(hooks::ServerRpcInfo* info) override {
@@ -253,14 +252,16 @@ Result<std::unique_ptr<ApiServer>> ApiServer::start_for_all(
   const auto gate = std::make_shared<Gate>(security, allows, most_unknown, patience);
   held.take = [gate, take = std::move(held.take)](const std::shared_ptr<HeldCall>& call) {
     gate->vet(call->context(), *call);
-    if (gate->keyring) call->context().AddTrailingMetadata(Keyring::kTermKey, gate->keyring->term());
+    if (gate->keyring)
+      call->context().AddTrailingMetadata(Keyring::kTermKey, gate->keyring->term());
     take(call);
   };
   return start(address, gate, services, std::move(held));
 }
 
 Result<std::unique_ptr<ApiServer>> ApiServer::start(Endpoint address, std::shared_ptr<Gate> gate,
-                                                    const std::vector<grpc::Service*>& services, HeldMethod held) {
+                                                    const std::vector<grpc::Service*>& services,
+                                                    HeldMethod held) {
   std::unique_ptr<ApiServer> api(new ApiServer);
   Result<Fd> listener = listen_on(address);
   if (!listener.ok()) {

@@ -17,7 +17,8 @@ namespace {
 
 using Role = Principal::Role;
 
-constexpr std::array<std::string_view, 6> kRoleNames = {"authority", "etcd", "operator", "viewer", "host", "token"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"authority", "etcd", "operator",
+                                                        "viewer",    "host", "token"};
 
 constexpr size_t kRandomDigits = 16;
 constexpr size_t kLineageDigits = 39;

@@ -33,7 +33,8 @@ Result<std::string> Signer::certify_host(const std::string& host, EVP_PKEY& key,
                  "and copy signer.crt to each member",
                  format_utc(own.expires_unix_ms));
   }
-  const Profile profile{{Principal::Role::kHost, host}, "DNS:" + host, life, generation, key_made_unix_s};
+  const Profile profile{
+      {Principal::Role::kHost, host}, "DNS:" + host, life, generation, key_made_unix_s};
   EVP_PKEY_up_ref(&key);
   const Identity made = make_identity(profile, &identity_, OpenSsl<EVP_PKEY>(&key));
   return to_pem(*made.certificate, identity_.certificate.get());

@@ -212,7 +212,8 @@ Result<Identity> read_identity(const IdentityFiles& files) {
   Status first_failure;
   for (const fs::path& file : {files.key, files.next_key()}) {
     Result<OpenSsl<EVP_PKEY>> key = read_key(file, *chain.certificate, files.certificate);
-    if (key.ok()) return Identity{std::move(chain.certificate), *std::move(key), std::move(chain.signer)};
+    if (key.ok())
+      return Identity{std::move(chain.certificate), *std::move(key), std::move(chain.signer)};
     first_failure.Update(key.status());
   }
   return first_failure;

@@ -97,8 +97,8 @@ struct Profile {
 };
 
 OpenSsl<EVP_PKEY> make_key();  // P-256.
-// A certificate for `key`, or for a fresh one. With no issuer, it is an authority that signs itself.
-// An authority that has an issuer is a signer, which can vouch only for hosts.
+// A certificate for `key`, or for a fresh one. With no issuer, it is an authority that signs
+// itself. An authority that has an issuer is a signer, which can vouch only for hosts.
 Identity make_identity(const Profile& profile, const Identity* issuer, OpenSsl<EVP_PKEY> key = {});
 // Gives a certificate a new serial number, and a life that begins now. Its names stay.
 void sign_for(const Profile& profile, X509& certificate, EVP_PKEY& issuers_key);

@@ -48,7 +48,8 @@ std::string format_labels(const Labels& labels) {
 Result<std::map<std::string, Labels>> read_labels(Store& store, std::span<const records::Vm> vms) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, read_keys(store, vms));
   std::map<std::string, Labels> labels;
-  for (const records::Vm& vm : vms) labels.emplace_hint(labels.end(), vm.name(), labels_in(snapshot, vm));
+  for (const records::Vm& vm : vms)
+    labels.emplace_hint(labels.end(), vm.name(), labels_in(snapshot, vm));
   return labels;
 }
 

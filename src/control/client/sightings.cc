@@ -294,8 +294,9 @@ Result<std::vector<Sighting>> look_in_rosters(const Client& client,
   }
   ASSIGN_OR_RETURN(const std::vector<Sighting> asked, look_for(client, unlisted));
   const auto first_asked = sightings.insert(sightings.end(), asked.begin(), asked.end());
-  std::ranges::inplace_merge(sightings, first_asked, {},
-                             [](const Sighting& each) -> const std::string& { return each.record.name(); });
+  std::ranges::inplace_merge(
+      sightings, first_asked, {},
+      [](const Sighting& each) -> const std::string& { return each.record.name(); });
   return sightings;
 }
 

@@ -42,9 +42,10 @@ std::string site_of(const HostEntry& host) {
 
 // A host asks its own site's holders first. So in a site that has none, one host fetches the
 // template before the others begin, and it crosses into that site once.
-Result<std::vector<Result<api::Template>>> fetch_by_sites(
-    const Client& client, const api::FetchTemplateRequest& request, uint64_t pages,
-    const std::vector<std::string>& names) {
+Result<std::vector<Result<api::Template>>> fetch_by_sites(const Client& client,
+                                                          const api::FetchTemplateRequest& request,
+                                                          uint64_t pages,
+                                                          const std::vector<std::string>& names) {
   const auto hosts = map_in_parallel(names, [&](const auto& name) { return client.host(name); });
   std::vector<size_t> waiting;
   for (const Result<HostEntry>& host : hosts) {

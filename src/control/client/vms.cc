@@ -46,7 +46,7 @@ Result<Vms> to_vms(const Client& client, Result<std::vector<Sighting>> sightings
   if (!sightings.ok()) return sightings.status();
   std::vector<records::Vm> records(sightings->size());
   Vms vms(sightings->size());
-  for (size_t i = 0; Sighting& sighting : *sightings) {
+  for (size_t i = 0; Sighting & sighting : *sightings) {
     records[i].Swap(&sighting.record);
     vms[i++].Swap(&sighting.vm);
   }

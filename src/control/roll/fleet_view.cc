@@ -15,12 +15,19 @@ constexpr Duration kInterval = 2s;
 // What a task saw of a host is newer than what the registry says, for about this long.
 constexpr Duration kFiguresLag = 2s;
 constexpr Duration kLivenessLag = 6s;
+// No host begins by older figures, as it otherwise would after an outage.
+constexpr Duration kOldestReading = 15s;
 
 }  // namespace
 
 // With rules this reads every VM, so a large fleet's are read less often.
 Status FleetView::refresh(const api::Roll& roll) {
-  if (Clock::now() >= next_hosts_) RETURN_IF_ERROR(refresh_hosts(roll));
+  RETURN_IF_ERROR(refresh_hosts(roll));
+  surveying_.remove_if([&](Errand<Surveyed>& errand) {
+    const bool done = errand.is_done();
+    if (done) take_surveys(errand);
+    return done;
+  });
   const Instant began = Clock::now();
   if (began < next_rules_) return ok();
   ASSIGN_OR_RETURN(rules, read_rule_map(client_));
@@ -29,9 +36,27 @@ Status FleetView::refresh(const api::Roll& roll) {
 }
 
 Status FleetView::refresh_hosts(const api::Roll& roll) {
-  const Instant began = Clock::now();
-  ASSIGN_OR_RETURN(Fleet published, read_fleet(client_));
-  const Duration reading = Clock::now() - began;
+  if (!reading_ && Clock::now() < next_hosts_) return ok();
+  if (!reading_) {
+    reading_.emplace([&client = client_] {
+      const Instant began = Clock::now();
+      Result<Fleet> published = read_fleet(client);
+      return Reading{std::move(published), began, Clock::now() - began};
+    });
+  }
+  const bool may_go_on =
+      fleet.size() >= kLargeFleet && Clock::now() < hosts_read_at_ + kOldestReading;
+  if (may_go_on && !reading_->is_done()) return ok();
+  Reading reading = reading_->take();
+  reading_.reset();
+  RETURN_IF_ERROR(reading.published.status());
+  take_hosts(roll, *std::move(reading.published), reading.began);
+  next_hosts_ = Clock::now() + std::clamp(5 * reading.took, kInterval, kLivenessLag);
+  return ok();
+}
+
+void FleetView::take_hosts(const api::Roll& roll, Fleet published, Instant read_at) {
+  hosts_read_at_ = read_at;
   std::set<std::string> gone;
   for (const api::RollHost& member : roll.hosts()) {
     if (!published.contains(member.name())) gone.insert(member.name());
@@ -43,7 +68,7 @@ Status FleetView::refresh_hosts(const api::Roll& roll) {
   }
   std::erase_if(fleet, [&](const auto& known) { return !published.contains(known.first); });
   for (auto& [name, host] : published) {
-    if (Clock::now() >= seen_until_[name] || !fleet.contains(name)) fleet[name] = std::move(host);
+    if (read_at >= seen_until_[name] || !fleet.contains(name)) fleet[name] = std::move(host);
   }
   deleted = std::move(gone);
   for (const std::string& name : deleted) {
@@ -51,9 +76,6 @@ Status FleetView::refresh_hosts(const api::Roll& roll) {
     fleet[name].set_state(api::Host::UNREACHABLE);
   }
   forget_stale_surveys();
-  // No host begins meanwhile, so a large fleet is read less often.
-  next_hosts_ = Clock::now() + std::clamp(20 * reading, kInterval, kLivenessLag);
-  return ok();
 }
 
 // One holds until its host has other VMs, or they have grown by a hundredth of its cap.
@@ -70,17 +92,39 @@ void FleetView::forget_stale_surveys() {
 
 void FleetView::note_seen(const api::Host& host) {
   surveys.erase(host.name());
+  awaited_.erase(host.name());
   fleet[host.name()] = host;
   seen_until_[host.name()] =
       Clock::now() + (host.state() == api::Host::UNREACHABLE ? kLivenessLag : kFiguresLag);
 }
 
-void FleetView::survey(const std::vector<std::string>& names) {
-  for (auto& [name, group] : survey_hosts(client_, fleet, names)) {
-    const api::Host host = fleet.at(name);
+bool FleetView::survey(const std::vector<std::string>& names) {
+  Fleet hosts;
+  for (const std::string& name : names) {
+    if (!awaited_.contains(name)) hosts.emplace(name, fleet.at(name));
+  }
+  if (hosts.empty()) return false;
+  const auto keys = hosts | std::views::keys;
+  const std::vector<std::string> asked(keys.begin(), keys.end());
+  Errand<Surveyed>& errand = surveying_.emplace_back([&client = client_, hosts, asked]() mutable {
+    Surveys found = survey_hosts(client, hosts, asked);
+    return Surveyed{std::move(hosts), std::move(found)};
+  });
+  for (const std::string& name : asked) awaited_[name] = &errand;
+  if (fleet.size() >= kLargeFleet) return false;
+  take_surveys(errand);
+  surveying_.pop_back();
+  return true;
+}
+
+void FleetView::take_surveys(Errand<Surveyed>& errand) {
+  Surveyed found = errand.take();
+  for (const auto& [name, host] : found.hosts) {
+    const auto awaited = awaited_.find(name);
+    if (awaited == awaited_.end() || awaited->second != &errand) continue;
     note_seen(host);
     when_surveyed_[name] = {host.vms(), host.frames_used()};
-    surveys[name] = std::move(group);
+    surveys[name] = std::move(found.surveys[name]);
   }
 }
 

@@ -2,12 +2,20 @@
 
 // What a roll's runner knows of the fleet. It is only for planning, since each move is
 // checked again. One thread uses it.
+//
+// Hosts are read and surveyed in other threads. A small fleet's runner waits for them. A large
+// one's goes on with what it knows, so that no site waits for the whole fleet's figures, or for the
+// agents of another site.
 
+#include <future>
+#include <list>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/threads.h"
 #include "control/client/client.h"
 #include "control/roll/roll.h"
 
@@ -15,6 +23,8 @@ namespace caravan {
 
 class FleetView {
  public:
+  static constexpr size_t kLargeFleet = 256;
+
   explicit FleetView(const Client& client) : client_(client) {}
 
   // Reads again whatever is due.
@@ -22,7 +32,8 @@ class FleetView {
   void doubt_rules() { next_rules_ = {}; }
   // From the host's own agent, after a task that may have changed its VMs.
   void note_seen(const api::Host& host);
-  void survey(const std::vector<std::string>& names);
+  // Says whether `surveys` has them already. Otherwise a later `refresh` brings them.
+  bool survey(const std::vector<std::string>& names);
 
   Fleet fleet;
   RuleMap rules;
@@ -30,7 +41,33 @@ class FleetView {
   std::set<std::string> deleted;  // Hosts of the roll that the fleet no longer has.
 
  private:
+  template <typename Value>
+  class Errand {
+   public:
+    explicit Errand(std::function<Value()> work)
+        : work_(std::move(work)), value_(work_.get_future()), task_([this] { work_(); }) {}
+
+    bool is_done() const { return value_.wait_for(0s) == std::future_status::ready; }
+    Value take() { return value_.get(); }
+
+   private:
+    std::packaged_task<Value()> work_;
+    std::future<Value> value_;
+    const Task task_;
+  };
+  struct Reading {
+    Result<Fleet> published;
+    Instant began;
+    Duration took;
+  };
+  struct Surveyed {
+    Fleet hosts;
+    Surveys surveys;
+  };
+
   Status refresh_hosts(const api::Roll& roll);
+  void take_hosts(const api::Roll& roll, Fleet published, Instant read_at);
+  void take_surveys(Errand<Surveyed>& errand);
   void forget_stale_surveys();
 
   struct Size {
@@ -39,10 +76,14 @@ class FleetView {
   };
 
   const Client& client_;
+  Instant hosts_read_at_{};
   Instant next_hosts_{};
   Instant next_rules_{};
   std::map<std::string, Instant> seen_until_;
   std::map<std::string, Size> when_surveyed_;
+  std::optional<Errand<Reading>> reading_;
+  std::list<Errand<Surveyed>> surveying_;
+  std::map<std::string, const Errand<Surveyed>*> awaited_;  // Until a task has seen the host.
 };
 
 }  // namespace caravan

@@ -1,6 +1,8 @@
 #include "control/roll/roll.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include <algorithm>
 #include <array>
@@ -400,14 +402,25 @@ std::vector<std::string> advance(Roll& roll, const Fleet& fleet, const RuleMap& 
   return {};
 }
 
+bool is_same(const google::protobuf::MessageLite& one, const google::protobuf::MessageLite& other) {
+  const auto bytes_of = [](const google::protobuf::MessageLite& message) {
+    std::string bytes(message.ByteSizeLong(), '\0');
+    google::protobuf::io::ArrayOutputStream array(bytes.data(), static_cast<int>(bytes.size()));
+    google::protobuf::io::CodedOutputStream stream(&array);
+    stream.SetSerializationDeterministic(true);
+    message.SerializeWithCachedSizes(&stream);
+    stream.Trim();
+    return bytes;
+  };
+  return bytes_of(one) == bytes_of(other);
+}
+
 void defer_surplus(const Roll& before, Roll& after) {
   size_t changes = 0;
   for (int i = 0; i < after.hosts_size(); ++i) {
     const RollHost& was = before.hosts(i);
     RollHost& host = *after.mutable_hosts(i);
-    if (is_under_way(was) || is_under_way(host) ||
-        was.SerializeAsString() == host.SerializeAsString())
-      continue;
+    if (is_under_way(was) || is_under_way(host) || is_same(was, host)) continue;
     if (++changes > kMostIdleChanges) host = was;
   }
   if (changes <= kMostIdleChanges || !is_over(after)) return;

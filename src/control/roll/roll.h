@@ -108,6 +108,9 @@ inline constexpr size_t kMostIdleChanges = 256;
 // Takes back the changes beyond that, which `advance` will make again, and any end that they led
 // to.
 void defer_surplus(const api::Roll& before, api::Roll& after);
+// Quick enough for each of ten thousand hosts at each step. Their plain bytes would not do, since a
+// copy may have the entries of a map in another order.
+bool is_same(const google::protobuf::MessageLite& one, const google::protobuf::MessageLite& other);
 
 // What an operator does. Hosts that are under way finish in spite of a pause. After a cancel,
 // drains are aborted and no further hook starts.

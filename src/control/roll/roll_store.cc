@@ -131,8 +131,8 @@ Result<std::vector<Transaction>> changes_of_hosts(Store& store, const api::Roll&
   for (int i = 0; i < after.hosts_size(); ++i) {
     const api::RollHost& host = after.hosts(i);
     Transaction part{.parts = change_of_cordon(before, after, i, cordons)};
-    if (std::string value = host.SerializeAsString(); value != before.hosts(i).SerializeAsString())
-      part.writes.push_back({host_key(after.id(), host.name()), std::move(value)});
+    if (!is_same(host, before.hosts(i)))
+      part.writes.push_back({host_key(after.id(), host.name()), host.SerializeAsString()});
     if (!part.writes.empty() || !part.parts.empty()) parts.push_back(std::move(part));
   }
   return parts;

@@ -256,10 +256,7 @@ class Runner {
       return advance(next, view_.fleet, view_.rules, unix_ms(), &view_.surveys,
                      [&] { return mixes_.look(next); });
     };
-    if (const std::vector<std::string> doubtful = go_on(); !doubtful.empty()) {
-      view_.survey(doubtful);
-      go_on();
-    }
+    if (view_.survey(go_on())) go_on();
     return next;
   }
 
@@ -278,7 +275,7 @@ class Runner {
   // False if somebody else changed the roll first. It insists on knowing, because a runner that
   // forgot a write of its own would take the next step's ending for the last one's.
   Result<bool> store(api::Roll next) {
-    if (MessageDifferencer::Equals(next, stored_.roll)) return true;
+    if (is_same(next, stored_.roll)) return true;
     next.set_advances(next.advances() + 1);
     while (true) {
       Result<StoredRoll> after = try_store(next);

@@ -135,8 +135,8 @@ class HostsService final : public calls::Hosts::WithRawMethod_Call<calls::Hosts:
   WriteBudget budget_;
   Presence presence_{server_.store(), fresh_seed()};
   // By rank. A host whose call waits sends no heartbeat, so no wait may reach kLongestSilence.
-  std::array<CallQueue, 4> queues_ = {
-      CallQueue(96, 1500ms), CallQueue(128, kAliveInterval), CallQueue(96, 4s), CallQueue(128, 4s)};
+  std::array<CallQueue, 4> queues_ = {CallQueue(96, 1500ms), CallQueue(128, kAliveInterval),
+                                      CallQueue(96, 4s), CallQueue(128, 4s)};
   Notifier ending_;
   std::jthread ticking_ = own_thread([this] {
     for (Instant due = Clock::now(); ending_.wait(due - Clock::now());) {

@@ -283,7 +283,8 @@ std::vector<Transaction> Presence::give_up_silent() {
   if (doubts && missed.size() > std::max(kSmallestCrowd, minded / 10)) crowd_missed_at_ = now;
 
   // The last of a crowd come back long after the rest.
-  const bool awaits_a_crowd = crowd_missed_at_ != Instant() && now - crowd_missed_at_ < kCrowdsSilence;
+  const bool awaits_a_crowd =
+      crowd_missed_at_ != Instant() && now - crowd_missed_at_ < kCrowdsSilence;
   const bool returning = returns_.size() == kSmallestCrowd && now - returns_.front() < kReturning;
   const Duration limit = !awaits_a_crowd ? kLongestSilence
                          : returning     ? kReturningCrowdsSilence

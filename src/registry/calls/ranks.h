@@ -2,7 +2,8 @@
 
 // What a member does with more calls than it can serve at once. Each rank of the hosts' calls has
 // threads of its own and a queue, so no commit waits behind a heartbeat, nor that behind the rest.
-// A call that waits holds no thread. One that has waited too long is told that the registry is busy.
+// A call that waits holds no thread. One that has waited too long is told that the registry is
+// busy.
 
 #include <atomic>
 #include <condition_variable>

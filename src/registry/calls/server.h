@@ -42,7 +42,7 @@ struct MemberHooks {
   // A host has shown it with a heartbeat. This must not wait.
   std::function<void(const Certificate&, const grpc::ServerContext&)> note_certificate =
       [](auto&, auto&) {};
-  std::function<bool()> is_slow = [] { return false; };                   // See shunning.h.
+  std::function<bool()> is_slow = [] { return false; };  // See shunning.h.
   // See Catalogue::for_one_call. Without it, calls use the server's store.
   std::function<std::shared_ptr<Store>()> store_for_call;
   size_t members = 0;  // In its --members. With 0, it serves whoever calls.

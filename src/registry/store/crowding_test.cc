@@ -19,9 +19,8 @@ using Script = std::function<void(grpc::ServerContext&, Stream&)>;
 
 // A host with two members. Its own answers once a script has run, and the other has a queue of
 // connections that it never gets to.
-class CrowdingTest
-    : public testing::Test,
-      public calls::Hosts::WithStreamedUnaryMethod_Call<calls::Hosts::Service> {
+class CrowdingTest : public testing::Test,
+                     public calls::Hosts::WithStreamedUnaryMethod_Call<calls::Hosts::Service> {
  protected:
   Status call(Script script) {
     script_ = std::move(script);
@@ -30,8 +29,8 @@ class CrowdingTest
                   .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
                   .RegisterService(this)
                   .BuildAndStart();
-    const std::string urls = fmt::format("http://127.0.0.1:{},http://{}", port,
-                                         Endpoint::of_socket(other_).to_string());
+    const std::string urls =
+        fmt::format("http://127.0.0.1:{},http://{}", port, Endpoint::of_socket(other_).to_string());
     host_ = must(connect_as_host(urls, nullptr, 0));
     return host_(calls::Request()).status();
   }

@@ -286,10 +286,9 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     const bool is_slow = shunning::was_sent_elsewhere(ended->context);
     met_a_slow_one |= is_slow;
     // It runs, unlike one whose port is closed, and so a balancer may well keep it in use.
-    wants_another_way = count == 1 && card.cluster == 0 &&
-                        ended->status.error_code() == grpc::UNAVAILABLE &&
-                        (is_up(*ended->channel) ||
-                         may_be_of_a_handshake(ended->status.error_message()));
+    wants_another_way =
+        count == 1 && card.cluster == 0 && ended->status.error_code() == grpc::UNAVAILABLE &&
+        (is_up(*ended->channel) || may_be_of_a_handshake(ended->status.error_message()));
     if (is_refusal(ended->status) || (!is_refusal(trouble) && card.cluster == 0))
       trouble = ended->status;
     if (is_refusal(ended->status)) next_redial = kNever;

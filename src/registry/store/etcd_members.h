@@ -75,7 +75,7 @@ class EtcdMembers {
   std::atomic<Instant> making_do_until_{Instant()};
   std::atomic<bool> unanswered_ = false;
   std::atomic<size_t> preferred_ = 0;
-  std::atomic<uint64_t> chosen_ = 0;  // See strays.h.
+  std::atomic<uint64_t> chosen_ = 0;          // See strays.h.
   std::atomic<bool> fleet_is_large_ = false;  // See crowding.h.
   std::atomic<bool> ever_answered_ = false;
   // Of the last call with `redial`, if its first try was answered.

@@ -54,3 +54,12 @@ command. So the registry judges each write of a drainer's transaction against a 
 
 An agent cannot tell the groups of `drain --split` from `migrate`. The rule is therefore that a drainer moves VMs only off a host that is cordoned, or that the request cordons.
 It may cancel or limit anybody's migration, since a drain with a deadline does. It cannot take a roll's cordon over, because it could then lift it.
+
+## The port to 0.3.0
+
+This work was taken out before 0.2.0, and came back without the drainer. Revocations had changed meanwhile: an entry now covers every key that was made before it, by the date in the certificate.
+So a member's renewal keeps that date along with the generation, and a host that joins gets a date after the name's last revocation. Without the first, a renewal would have slipped past a revocation from an old copy of the folder.
+
+The authority's folder no longer notes the hosts that have joined. `certs revoke` already takes any name that the fleet knows, and now those that have joined too. With the registry down it refuses such a name, and says how to go on.
+
+Two faults that a reading had found are mended. A second `join` could hand back a certificate that had expired, and `join` made `agent.toml` readable by all.

@@ -22,7 +22,7 @@ The registry and the mends stay. These commits take the rest out:
 | 26cb5725 | Drains with a deadline |
 | 51e53c37 | QEMU guests and disks |
 | 7688188d | Several hosts in a drain, `fleet rebalance`, and rolls that split |
-| 33e55f06 | Tokens and automatic renewals |
+| 33e55f06 | Tokens and automatic renewals, which are back ([joining.md](joining.md#the-port-to-030)) |
 | b7c72c3d | The drainer's role |
 | 79184044 | The timeline |
 | 52777e92 | The speed work on templates and listings |

@@ -40,19 +40,22 @@ def load(directory: Path, seconds: int) -> dict[str, object]:
     }
 
 
-def freeze(directory: Path, seconds: int) -> dict[str, object]:
-    """Stops this machine's members for a while, and counts the hosts that they then give up."""
-    revision = _revision(directory)
-    time.sleep(2)  # Other machines' members may still have to answer that.
+def freeze(directory: Path, seconds: int) -> dict[str, float]:
+    """Stops this machine's members for a while."""
     send(directory, "e*", signal.SIGSTOP)
     time.sleep(seconds)
     send(directory, "e*", signal.SIGCONT)
-    watched_until = time.monotonic() + 60
-    figures = recovery(directory)
-    time.sleep(max(0, watched_until - time.monotonic()))
+    return {"ended_unix_s": round(time.time(), 1)}
+
+
+def given_up(directory: Path) -> dict[str, int]:
+    """On a member's machine: how many hosts have been given up, and are back, since the last call."""
+    mark = directory / "revision"
     keys = _etcd(directory, "/caravan/hosts/", "--prefix", "--keys-only", "-w", "fields")
     since = re.findall(r'/alive"\n"CreateRevision" : (\d+)', keys)
-    return figures | {"alive": len(since), "given_up": sum(int(each) > revision for each in since)}
+    last = int(mark.read_text()) if mark.exists() else 0
+    mark.write_text(str(_revision(directory)))
+    return {"alive": len(since), "back": sum(int(each) > last for each in since)}
 
 
 def restart(directory: Path) -> dict[str, float]:
@@ -71,7 +74,7 @@ def recovery(directory: Path) -> dict[str, float]:
             counts = re.findall(r"(\d+) hosts are well", (folder / "log").read_text())
             if counts[-1:] != folder.name.split("-")[-1:]:
                 ill_at = time.time()
-    return {"well_after_s": round(ill_at - began, 1)}
+    return {"well_after_s": round(ill_at - began, 1), "well_unix_s": round(ill_at, 1)}
 
 
 def _etcd(directory: Path, *words: str) -> str:

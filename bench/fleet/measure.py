@@ -1,11 +1,13 @@
 """Measurements of the whole fleet, from the operator's machine."""
 
 import re
+import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from common import (
+    CARAVAN,
     TEMPLATE_PAGES,
     caravan,
     etcd_members,
@@ -66,6 +68,7 @@ def wave(numbers: range, bandwidth: str) -> dict[str, object]:
     def drain(name: str) -> tuple[float, dict]:
         return _timed("drain", name, "--bandwidth", bandwidth, check=False)
 
+    began = time.time()
     with ThreadPoolExecutor(len(names)) as pool:
         ends = list(pool.map(drain, names))
     return {
@@ -73,6 +76,40 @@ def wave(numbers: range, bandwidth: str) -> dict[str, object]:
         "command_s": spread(seconds for seconds, _ in ends),
         "migration_s": spread(end.get("seconds", 0) for _, end in ends),
         "reasons": Counter(str(end.get("error") or end.get("reason"))[:120] for _, end in ends),
+        "began_unix_s": round(began, 1),
+        "each_s": [
+            {
+                "opened": round(end["started_unix_ms"] / 1000 - began, 1),
+                "moved": round(end["seconds"], 1),
+                "command": round(seconds, 1),
+            }
+            for seconds, end in ends
+            if end.get("state") == "committed"
+        ],
+    }
+
+
+def busy_roll(parallel: int, seconds: int, bandwidth: str) -> dict[str, object]:
+    """Rolls the fleet for so long, and says how many drains were under way every ten seconds."""
+    flags = f"--max-parallel {parallel} --max-unavailable {2 * parallel} --bandwidth {bandwidth}"
+    flags += " --max-failures 1000 --no-restart --yes"
+    began = time.time()
+    command = [str(CARAVAN), "fleet", "roll", *flags.split(), "--exec", "sleep 2"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as runner:
+        time.sleep(seconds)
+        cancelled = caravan("fleet", "cancel", check=False)
+        runner.wait()
+    drains = [
+        each for each in caravan("migration", "list") if each["started_unix_ms"] > began * 1e3
+    ]
+    spans = [(each["started_unix_ms"] / 1000 - began, each["seconds"] or 0) for each in drains]
+    return {
+        "hosts": Counter(host["step"] for host in cancelled.get("hosts", [])),
+        "drains": Counter(drain["state"] for drain in drains),
+        "under_way": [
+            sum(start <= then < start + length for start, length in spans)
+            for then in range(10, seconds, 10)
+        ],
     }
 
 

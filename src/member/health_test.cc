@@ -1,6 +1,6 @@
 #include "member/health.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace caravan::member {
 namespace {
@@ -16,6 +16,21 @@ View member_with(const std::string& name, uint64_t size, uint64_t used, bool ful
   view.set_used_bytes(used);
   view.set_full(full);
   return view;
+}
+
+TEST(HealthTest, AWrongClockIsNamed) {
+  constexpr int64_t kNow = 1'800'000'000'000;
+  const std::vector<std::pair<Duration, std::string>> table = {{0s, "^$"},
+                                                               {59s, "^$"},
+                                                               {2h, "^its clock is .* ahead of"},
+                                                               {-2400h, "^its clock is .* behind"}};
+  for (const auto& [ahead, detail] : table) {
+    std::vector<View> views(1);
+    views[0].set_state(View::WORKING);
+    views[0].set_unix_ms(kNow + ahead / 1ms);
+    add_causes(views, kNow);
+    EXPECT_THAT(views[0].detail(), testing::ContainsRegex(detail));
+  }
 }
 
 TEST(HealthTest, SaysWhatIsWrongAndWhatToDo) {

@@ -54,7 +54,7 @@ def wait_for_agent(machine):
 
 def make_a_host(machine):
     wait_until(lambda: machine.run(steps_for("Each operator")).returncode == 0, "the member")
-    machine(steps_for("Each host"))
+    machine(steps_for("Without a token"))
     wait_for_agent(machine)
     machine("caravan template create web --host a --size 1MiB")
 

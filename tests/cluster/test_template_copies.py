@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import signal
 import subprocess
 
@@ -70,6 +71,23 @@ def test_creating_a_vm_fetches_its_template_for_good(cluster, image):
     cluster.hosts["b"].start()
     assert_gives(cluster, "b", image)
     cluster.assert_no_leaks()
+
+
+def test_a_template_crosses_into_each_site_of_a_selector_once(cluster, image):
+    names = ("oslo0", "oslo1", "oslo2", "rome0", "rome1")
+    for name in names:
+        cluster.add_host(name, flags=("--label", f"site={name[:-1]}", "--label", "tier=edge"))
+    copies = cluster.cli("template", "copy", "web", "--selector", "tier=edge")
+    assert tuple(each["host"] for each in copies) == names
+
+    def giver(name):
+        return wait_until(
+            lambda: re.findall(r"fetched from (\w+)", cluster.hosts[name].log()), name
+        )[0]
+
+    assert [name for name in names if giver(name)[:-1] != name[:-1]] == ["oslo0", "rome0"]
+    assert "no host has" in cluster.cli.error("template", "copy", "web", "--selector", "tier=x")
+    assert "--selector" in cluster.cli.error("template", "copy", "web")
 
 
 def test_a_drains_destination_fetches_only_the_pages_that_it_lacks(cluster, image):

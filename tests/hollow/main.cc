@@ -43,11 +43,11 @@ HollowHost* make_host(const Flags& flags, uint32_t number) {
 }
 
 [[noreturn]] void run(const Flags& flags) {
-  constexpr int kMadeAtOnce = 8;
+  const uint32_t made_at_once = std::max(8U, flags.hosts * 8 / 100);
   const Fd listeners(::epoll_create1(EPOLL_CLOEXEC));
   std::vector<std::atomic<HollowHost*>> hosts(flags.hosts);
   std::atomic<uint32_t> next = 0;
-  for (int i = 0; i < kMadeAtOnce; ++i) {
+  for (uint32_t i = 0; i < made_at_once; ++i) {
     start_thread([&] {
       for (uint32_t index = next++; index < flags.hosts; index = next++) {
         HollowHost* const host = hosts[index] = make_host(flags, flags.first + index);

@@ -11,8 +11,9 @@
 #include <thread>
 
 #include "base/testing.h"
-#include "proto/store.pb.h"
+#include "proto/store.grpc.pb.h"
 #include "registry/calls/hosts_service.h"
+#include "security/testing.h"
 
 namespace caravan {
 namespace {
@@ -132,6 +133,35 @@ TEST(EtcdMembersTest, AHostStaysWithItsMemberIfAnotherIsBusyAndOtherwiseComesBac
     EXPECT_EQ(elsewhere > 50, code == Code::kOk);
     EXPECT_LT(elsewhere, 1000);
   }
+}
+
+// As a member does by whose clock the caller's certificate has expired.
+class WrongClock final : public store::Keys::Service {
+ public:
+  std::string url() const { return fmt::format("http://127.0.0.1:{}", port_); }
+
+ private:
+  grpc::Status RevokeLease(grpc::ServerContext*, const store::Lease*, store::Lease*) override {
+    return {grpc::UNAUTHENTICATED, "the certificate has expired"};
+  }
+
+  int port_ = 0;
+  std::unique_ptr<grpc::Server> server_ =
+      grpc::ServerBuilder()
+          .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port_)
+          .RegisterService(this)
+          .BuildAndStart();
+};
+
+TEST(EtcdMembersTest, AMemberWithAWrongClockShutsNobodyOutUnlessNoOtherServes) {
+  const TestAuthority authority;
+  WrongClock wrong;
+  FakeMember right([](const std::string&) { return true; });
+  const auto ask = [&](const std::string& urls) {
+    return call(*must(EtcdMembers::parse(urls, authority.of_operator())), "RevokeLease");
+  };
+  EXPECT_EQ(ask(fmt::format("{0},{1},{1}", wrong.url(), right.url())), ok());
+  EXPECT_THAT(ask(wrong.url()), FailsWith(Code::kPermissionDenied, "expired"));
 }
 
 TEST(BackoffTest, DoublesUpToItsLimitAndDiffersBetweenCallers) {

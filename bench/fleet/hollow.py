@@ -49,7 +49,7 @@ def freeze(directory: Path, seconds: int) -> dict[str, float]:
 
 
 def given_up(directory: Path) -> dict[str, int]:
-    """On a member's machine: how many hosts have been given up, and are back, since the last call."""
+    """On a member's machine: the hosts that were given up since the last call, and are back."""
     mark = directory / "revision"
     keys = _etcd(directory, "/caravan/hosts/", "--prefix", "--keys-only", "-w", "fields")
     since = re.findall(r'/alive"\n"CreateRevision" : (\d+)', keys)

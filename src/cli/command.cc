@@ -5,8 +5,6 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <grpc/support/log.h>
-#include <grpcpp/create_channel.h>
 
 #include <csignal>
 #include <cstdio>
@@ -20,6 +18,8 @@
 #include "base/socket.h"
 #include "cli/command_line.h"
 #include "cli/views/vocabulary.h"
+#include "cli/joining.h"
+#include "cli/start_grpc.h"
 #include "control/client/unsettled.h"
 #include "registry/store/doubt.h"
 
@@ -177,9 +177,14 @@ Result<Settings> Program::settings() const {
 
 Result<Client> Program::connect() const {
   ASSIGN_OR_RETURN(const Settings complete, settings());
-  ASSIGN_OR_RETURN(const Client client, connect_with(complete));
-  client_ = client;
-  return client;
+  return connect(complete);
+}
+
+Result<Client> Program::connect(const Settings& settings) const {
+  RETURN_IF_ERROR(start_grpc());
+  ASSIGN_OR_RETURN(Client client, Client::connect(settings));
+  if (client.security()) std::ranges::for_each(client.security()->warnings(), warn);
+  return clients_.emplace_back(std::move(client));
 }
 
 void Program::choose_with(CLI::App& command, Action action) {
@@ -208,9 +213,17 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
   const CLI::Option& output = *root_.get_option("--output");
   wants_json_ = !output.empty() && output.as<std::string>() == "json";
   Result<Report> report = chosen_();
+  for (const Client& client : clients_) {
+    if (!report.ok() || report->exit != Exit::kDone) break;
+    if (const Status recorded = client.record(); !recorded.ok()) {
+      warn("the order has been carried out all the same, but may have left no event: " +
+           message_of(recorded));
+      report->exit = Exit::kFailed;
+    }
+  }
   if (report.ok() || is_unsettled(report.status())) return report;
   // Whichever step has met silence, an earlier one may have had its effect.
-  const bool acted = client_ && client_->has_sent_orders();
+  const bool acted = std::ranges::any_of(clients_, &Client::has_sent_orders);
   return with_suggestion(acted ? with_doubt(report.status()) : report.status(), *this);
 }
 
@@ -275,41 +288,6 @@ void add_all_commands(Program& program) {
   add_bench_command(program);
   add_help_command(program);
   add_complete_command(program);
-}
-
-// gRPC starts its threads with its first channel, and does not notice if it cannot. Its deadlines
-// may then never pass, and the end of its last channel waits for ever for threads that never were.
-// So one channel is never used and never ends, and there must be room for a thread after it.
-Status start_grpc() {
-  // Whatever gRPC logs also comes back as a status, which is reported once and in better words.
-  // So its log is off. Set GRPC_VERBOSITY to see it when you debug a connection; the gain was not
-  // measured. No journal entry discusses it.
-  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
-  // It aborts if the kernel refuses it the descriptors that it polls with.
-  const auto usual = std::signal(SIGABRT, [](int) {
-    constexpr std::string_view kWords = "caravan: cannot start gRPC: too many files are open\n";
-    std::ignore = ::write(STDERR_FILENO, kWords.data(), kWords.size());
-    std::_Exit(static_cast<int>(Exit::kFailed));
-  });
-  [[gnu::used]] static const auto* const idle =
-      new auto(grpc::CreateChannel("ipv4:127.0.0.1:1", grpc::InsecureChannelCredentials()));
-  std::signal(SIGABRT, usual);
-  try {
-    std::thread([] {}).join();
-    return ok();
-  } catch (const std::system_error& failure) {
-    return error(Code::kFailedPrecondition,
-                 "cannot start a thread ({}): end some processes, or raise the limit on them, "
-                 "which `ulimit -u` shows",
-                 failure.what());
-  }
-}
-
-Result<Client> connect_with(const Settings& settings) {
-  RETURN_IF_ERROR(start_grpc());
-  ASSIGN_OR_RETURN(Client client, Client::connect(settings));
-  if (client.security()) std::ranges::for_each(client.security()->warnings(), warn);
-  return client;
 }
 
 void record(const Client& client, const Deed& deed) {

@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 #include "base/units.h"
-#include "cli/command.h"
+#include "cli/joining.h"
 #include "cli/flags.h"
 #include "cli/views/table.h"
 #include "control/client/certificates.h"
@@ -33,7 +33,7 @@ Result<Report> create(const TokenFlags& flags, const Program& program) {
     return invalid("a token for one host has one use: leave out --host or --uses");
   ASSIGN_OR_RETURN(const Settings settings, program.settings());
   if (settings.insecure) return invalid("with --insecure a host needs no token: start its agent");
-  ASSIGN_OR_RETURN(const Client client, connect_with(settings));
+  ASSIGN_OR_RETURN(const Client client, program.connect(settings));
   const std::filesystem::path folder =
       flags.authority.empty() ? settings.certs.string() : flags.authority;
   const std::string id = fmt::format("t-{:012x}", fresh_seed() >> 16);

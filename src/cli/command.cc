@@ -17,9 +17,9 @@
 #include "base/list.h"
 #include "base/socket.h"
 #include "cli/command_line.h"
-#include "cli/views/vocabulary.h"
 #include "cli/joining.h"
 #include "cli/start_grpc.h"
+#include "cli/views/vocabulary.h"
 #include "control/client/unsettled.h"
 #include "registry/store/doubt.h"
 

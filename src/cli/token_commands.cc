@@ -4,8 +4,8 @@
 
 #include "base/random.h"
 #include "base/units.h"
-#include "cli/joining.h"
 #include "cli/flags.h"
+#include "cli/joining.h"
 #include "cli/views/table.h"
 #include "control/client/certificates.h"
 #include "member/token_text.h"

@@ -49,7 +49,7 @@ def main():
     add(hollow.recovery, directory=Path)
     add(clients.write, numbers=numbers, until=Path)
     add(measure.idle, bandwidth="16mbit")
-    add(measure.wave, numbers=numbers, bandwidth="1mbit")
+    add(measure.wave, numbers=numbers, bandwidth="1mbit", at_unix_s=0)
     add(measure.counts)
     add(measure.listings)
     add(measure.roll, parallel=int, bandwidth="16mbit", hook="sleep 2")

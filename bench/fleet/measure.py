@@ -1,6 +1,7 @@
 """Measurements of the whole fleet, from the operator's machine."""
 
 import re
+import socket
 import subprocess
 import time
 from collections import Counter
@@ -18,6 +19,7 @@ from common import (
 )
 
 LONE_DRAINS = 5
+WAKING_S = 5
 
 
 def idle(bandwidth):
@@ -61,16 +63,35 @@ def listings() -> dict[str, dict[str, float]]:
     return {each: spread(_timed(*each.split())[0] for _ in range(3)) for each in commands}
 
 
-def wave(numbers: range, bandwidth: str) -> dict[str, object]:
+def _wake(names: list[str], until: float) -> list[socket.socket]:
+    """A hollow host starts its server when it is called, which a real one has done long before."""
+    hosts = caravan("host", "list")
+    sites = {host["labels"]["site"] for host in hosts if host["name"] in names}
+    addresses = [
+        host["address"].rsplit(":", 1) for host in hosts if host["labels"]["site"] in sites
+    ]
+    time.sleep(max(0, until - WAKING_S - 1 - time.time()))
+    calls = []
+    for ip, port in addresses:
+        calls.append(socket.create_connection((ip, int(port))))
+        time.sleep(WAKING_S / len(addresses))
+    time.sleep(max(0, until - time.time()))
+    return calls
+
+
+def wave(numbers: range, bandwidth: str, at_unix_s: int) -> dict[str, object]:
     """Drains these hosts at once, and says how long the commands took."""
     names = list(map(host_name, numbers))
 
     def drain(name: str) -> tuple[float, dict]:
         return _timed("drain", name, "--bandwidth", bandwidth, check=False)
 
+    calls = _wake(names, at_unix_s)
     began = time.time()
     with ThreadPoolExecutor(len(names)) as pool:
         ends = list(pool.map(drain, names))
+    for call in calls:
+        call.close()
     return {
         "drains": Counter(end.get("state", "failed") for _, end in ends),
         "command_s": spread(seconds for seconds, _ in ends),

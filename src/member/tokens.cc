@@ -106,7 +106,11 @@ Status delete_token(Store& store, const std::string& id) {
   ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(keys::token(id))}));
   if (found.entries.empty())
     return error(Code::kNotFound, "no token has the id '{}'; see `caravan token list`", id);
-  return store.transact({.writes = {Write::erase(keys::token(id))}}).status();
+  const Transaction erasure{
+      .conditions = {Condition::equals(keys::token(id), found.value_of(keys::token(id)))},
+      .writes = {Write::erase(keys::token(id))}};
+  ASSIGN_OR_RETURN(const bool erased, try_write(store, erasure));
+  return erased ? ok() : delete_token(store, id);  // A host has just used it.
 }
 
 Result<std::map<std::string, TokenEntry>> read_tokens(Store& store) {

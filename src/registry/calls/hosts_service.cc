@@ -69,7 +69,8 @@ class HostsService final : public calls::Hosts::WithRawMethod_Call<calls::Hosts:
     const Rank rank = rank_of(incoming->request);
     CallQueue& queue = queues_.at(static_cast<size_t>(rank));
     // Guests may be waiting for a commit, so its caller stays free to ask another member.
-    incoming->is_held = rank != Rank::kCommit && incoming->is_meant && queue.is_crowded();
+    incoming->is_held = rank != Rank::kCommit && incoming->is_meant &&
+                        std::ranges::any_of(queues_, &CallQueue::is_crowded);
     if (incoming->is_held) {
       crowding::ask_to_hold(incoming->call->context(), queue.longest_wait() + kTimeToServe);
       incoming->call->send_headers();

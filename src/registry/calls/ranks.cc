@@ -36,7 +36,7 @@ bool CallQueue::is_moving() const { return now_() - served_at_ < kStuck; }
 
 bool CallQueue::is_crowded() const {
   const MutexLock lock(mutex_);
-  return running_ + std::ssize(waiting_) >= most_running_ / 2 && is_moving();
+  return running_ + std::ssize(waiting_) >= most_running_ / 4 && is_moving();
 }
 
 void CallQueue::add(Call call) {

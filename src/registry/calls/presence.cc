@@ -38,6 +38,9 @@ calls::Answer later(const char* why) {
   return answer;
 }
 
+// A host that has only just registered has none.
+bool is_a_members(const std::optional<std::string>& keeper) { return keeper && keeper != "new"; }
+
 void mirror(std::set<std::string>& names, const std::string& prefix, const Write& change) {
   if (!change.key.starts_with(prefix)) return;
   const std::string name = change.key.substr(prefix.size());
@@ -219,10 +222,11 @@ void Presence::note(const Write& change) {
     if (key == keys::roster(name)) return;
     if (key == keys::alive(name)) {
       Host& host = hosts_[name];
-      const bool was_alive = std::exchange(host.keeper, std::nullopt).has_value();
+      const std::optional<std::string> was = std::exchange(host.keeper, std::nullopt);
       if (change.value) host.keeper = change.value->substr(0, change.value->find(' '));
+      if (is_a_members(was) && is_a_members(host.keeper) && was != host.keeper) ++moves_;
       if (host.keeper == id_ && host.heard_at != Instant()) return;
-      if (!was_alive) host.heard_at = now_();
+      if (!was) host.heard_at = now_();
       note_life(host);
     }
     const auto named = hosts_.find(name);
@@ -281,6 +285,10 @@ std::vector<Transaction> Presence::give_up_silent() {
   // A member that goes on hearing most of its hosts in time is not why the rest are silent.
   const bool doubts = 2 * missed.size() > minded || now - doubted_at_ < kLongestSilence;
   if (doubts && missed.size() > std::max(kSmallestCrowd, minded / 10)) crowd_missed_at_ = now;
+  // Most of a lost member's hosts find another before they are missed, and the rest queue behind.
+  if (moves_ > static_cast<double>(std::max(kSmallestCrowd, hosts_.size() / 10)))
+    crowd_missed_at_ = now;
+  moves_ *= 0.9;
 
   // The last of a crowd come back long after the rest.
   const bool awaits_a_crowd =

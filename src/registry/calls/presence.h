@@ -107,6 +107,8 @@ class Presence {
   Instant doubted_at_ GUARDED_BY(mutex_){};
   Instant crowd_missed_at_ GUARDED_BY(mutex_){};
   std::deque<Instant> returns_ GUARDED_BY(mutex_);  // The latest few, of hosts that were missed.
+  double moves_ GUARDED_BY(mutex_) =
+      0;  // Of hosts from one keeper to another, in the last seconds.
   std::atomic<size_t> count_ = 0;
 
   // These belong to the thread that ticks.

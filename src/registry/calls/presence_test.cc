@@ -282,6 +282,18 @@ TEST_F(PresenceTest, ACrowdIsAwaitedForAsLongAsItKeepsComingBack) {
   EXPECT_FALSE(alive("h0"));
 }
 
+TEST_F(PresenceTest, TheLastOfALostMembersHostsIsAwaitedThoughTheRestMovedAtOnce) {
+  for (int i = 0; i < 100; ++i) start(fmt::format("h{}", i));
+  pass(6s);
+  still_ = {0};
+  member_of_.erase("h0");
+  for (auto& [host, member] : member_of_) member = 1;
+  pass(20s);
+  EXPECT_TRUE(alive("h0"));
+  pass(15s);
+  EXPECT_FALSE(alive("h0"));
+}
+
 TEST_F(OneHostsPresence, TheTimeForWhichItsMemberKeepsAHostWaitingIsNoSilence) {
   member_of_.clear();
   pass(kLongestSilence - 2s);

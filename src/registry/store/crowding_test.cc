@@ -10,6 +10,7 @@
 #include "proto/calls.grpc.pb.h"
 #include "registry/calls/hosts_service.h"
 #include "registry/store/etcd_members.h"
+#include "security/testing.h"
 
 namespace caravan {
 namespace {
@@ -29,9 +30,9 @@ class CrowdingTest : public testing::Test,
                   .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
                   .RegisterService(this)
                   .BuildAndStart();
-    const std::string urls =
-        fmt::format("http://127.0.0.1:{},http://{}", port, Endpoint::of_socket(other_).to_string());
-    host_ = must(connect_as_host(urls, nullptr, 0));
+    const std::string urls = fmt::format("http://127.0.0.1:{},https://{}", port,
+                                         Endpoint::of_socket(other_).to_string());
+    host_ = must(connect_as_host(urls, authority_.of_host("a"), 0));
     return host_(calls::Request()).status();
   }
 
@@ -57,6 +58,7 @@ class CrowdingTest : public testing::Test,
     return grpc::Status::OK;
   }
 
+  const TestAuthority authority_;
   Script script_;
   std::once_flag once_;
   const Fd other_ = must(listen_on(must(Endpoint::parse("127.0.0.1:0"))));

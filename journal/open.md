@@ -33,6 +33,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
+1. **A VM with a disk is called `lost` while its host runs without its state folder, and is `stopped` once that is back,** against P9. A deletion meanwhile erases the disk. Its record would have to say that it has one, so that it could be `unknown`. The test is `test_a_vm_whose_state_folder_is_not_mounted_is_not_called_lost`.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends
@@ -63,7 +64,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **At 10,000 hosts, an overload of the registry can sustain itself.** A wave of 1,000 drains overloaded the members for over two minutes. A restart of all agents took 77 s, and gave up 3,140 live hosts for a while, since a host that waits dials the next member too
    ([catalogue.md](catalogue.md#what-stands-in-the-way)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
-1. **`touching` keeps 63% of its work, where the goal is 95%.** Each of its writes splits a frame and waits for the agent, which we suspect and have not traced ([lineage.md](lineage.md)). Only its benchmark shows it.
+1. **One client without a pipeline gets 2,100 requests a second from a lent VM, where the goal is 5,000,** and `counters` takes 1.06 times its floor, where the goal is 1.05 ([loan-windows.md](loan-windows.md), [more-bases.md](more-bases.md)). Only their benchmarks show them.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.
 

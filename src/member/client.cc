@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/notifier.h"
 #include "base/threads.h"
 #include "registry/recovery/strays.h"
@@ -20,6 +21,8 @@ namespace {
 constexpr Duration kDescribe = 4s;
 constexpr Duration kPace = 2s;
 constexpr Duration kChange = 15s;
+constexpr Duration kHandshake = 4s;
+constexpr Duration kPatientHandshake = 2min;
 // etcd cannot defragment while it gives a snapshot, and answers nobody while it waits to.
 constexpr int kStallSeconds = 10;
 
@@ -30,14 +33,53 @@ Result<HostPort> address_in(const std::string& url, const Security& security) {
   return HostPort::parse(std::string(address));
 }
 
-Result<std::shared_ptr<grpc::Channel>> channel_to_member(const std::string& url,
-                                                         const Security& security) {
+using Channel = std::shared_ptr<grpc::Channel>;
+
+Result<Channel> dial(const std::string& url, const Security& security, Duration handshake) {
   ASSIGN_OR_RETURN(const HostPort member, address_in(url, security));
   const auto own = security ? security->credentials() : nullptr;
   return channel_to(member,
                     own ? grpc::SslCredentials({own->authority, own->key, own->certificate})
                         : grpc::InsecureChannelCredentials(),
-                    direct_channel_arguments(kChange));
+                    direct_channel_arguments(kChange, handshake));
+}
+
+// A member that a whole fleet dials takes a new connection only after thousands of others, and a
+// member that starts cannot relieve it without calling it first. So after a dial has timed out, one
+// that outlasts the calls keeps a place in that queue, and is used once it is through. Thread-safe.
+class PatientDials {
+ public:
+  static PatientDials& get() {
+    static auto* const dials = new PatientDials;
+    return *dials;
+  }
+
+  void begin(const std::string& url, const Security& security) {
+    const MutexLock lock(mutex_);
+    const auto [kept, fresh] = channels_.try_emplace({url, security.get()});
+    if (fresh) kept->second = dial(url, security, kPatientHandshake).value_or(nullptr);
+    if (kept->second) kept->second->GetState(/*try_to_connect=*/true);
+  }
+
+  // Null unless it is up. One that has failed or ended is dropped.
+  Channel if_through(const std::string& url, const Security& security) {
+    const MutexLock lock(mutex_);
+    const auto kept = channels_.find({url, security.get()});
+    if (kept == channels_.end() || !kept->second) return nullptr;
+    const grpc_connectivity_state state = kept->second->GetState(false);
+    if (state == GRPC_CHANNEL_READY) return kept->second;
+    if (state != GRPC_CHANNEL_CONNECTING) channels_.erase(kept);
+    return nullptr;
+  }
+
+ private:
+  Mutex mutex_;
+  std::map<std::pair<std::string, const Keyring*>, Channel> channels_ GUARDED_BY(mutex_);
+};
+
+Result<Channel> channel_to_member(const std::string& url, const Security& security) {
+  if (Channel through = PatientDials::get().if_through(url, security)) return through;
+  return dial(url, security, kHandshake);
 }
 
 std::vector<View> describe_all(const std::vector<std::string>& urls, const Security& security) {
@@ -62,8 +104,14 @@ Result<Response> MemberClient::call(grpc::Status (Member::Stub::*method)(grpc::C
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + patience);
   Response response;
-  RETURN_IF_ERROR(from_grpc((Member::Stub(*channel_).*method)(&context, request, &response)));
-  return response;
+  const Instant began = Clock::now();
+  const Status status = from_grpc((Member::Stub(*channel_).*method)(&context, request, &response));
+  if (status.ok()) return response;
+  const bool is_members = !security_ || security_->holder().role == Principal::Role::kEtcd;
+  if (is_members && Clock::now() >= began + kPace &&
+      (*channel_)->GetState(false) != GRPC_CHANNEL_READY)
+    PatientDials::get().begin(url_, security_);
+  return status;
 }
 
 Result<Hash> MemberClient::hash(const HashRequest& request) {

@@ -17,6 +17,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | entry | subject |
 | --- | --- |
 | [drain-orders.md](drain-orders.md), [deadline-waves.md](deadline-waves.md), [rolls-without-a-spare.md](rolls-without-a-spare.md) | The agent owns a drain; a deadline as its legs; rolling a full site |
+| [overload.md](overload.md) | How a crowded member keeps hosts from dialling the others, and gives none of them up |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
 | [where-the-time-goes.md](where-the-time-goes.md) | A drain at full size, beside the least that its hardware needs |
 | [timeline.md](timeline.md) | A migration's timeline, and the sentence that names the cause of its length |
@@ -97,16 +98,21 @@ The independent checks, testers and reviews that the entries name were AI models
 | [real-guests.md](real-guests.md), [qemu-again.md](qemu-again.md) | Stock QEMU behind the boundary; its clones, mappings, processor and clock |
 | [qemu-isolation.md](qemu-isolation.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, and what users met |
 | [frames-as-requests.md](frames-as-requests.md) | How a QEMU guest is lent through the clients' queue |
+| [held-qemu.md](held-qemu.md) | How a guest that stands still outlives its QEMU |
 | [deadline.md](deadline.md) | The first design of a drain with a deadline |
 | [roll-without-a-spare.md](roll-without-a-spare.md) | The first design for rolling a full site |
 | [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |
 | [crowd.md](crowd.md) | What each guest of a crowd costs |
 | [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
 | [streams.md](streams.md) | Streams without the host's lock |
+| [streams-without-locks.md](streams-without-locks.md) | Pins and first landings without a lock, huge pages in runs, and why streams own no blocks |
 | [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
 | [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |
 | [lineage.md](lineage.md) | Private pages cross as differences from their template |
+| [more-bases.md](more-bases.md) | Differences from a fork's parent, the last sending and the last checkpoint, on real guests too |
+| [one-template-from-many.md](one-template-from-many.md) | Sources that bring one template at once |
+| [splits-in-batches.md](splits-in-batches.md) | Why guests that split fast lost work, with or without a drain |
 | [differences.md](differences.md) | Small writes go back as lines |
 | [dense.md](dense.md) | Where a dense host's time goes, and five trials that gained little |
 | [catalogue.md](catalogue.md) | Reads from a member's memory, and writes in batches |

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "agent/disks/vm_disks.h"
 #include "agent/saves/save_loader.h"
 #include "agent/vms/vms.h"
 #include "base/batches.h"
@@ -93,6 +94,10 @@ Result<Resumption::Places> Resumption::clear(const Places& places) {
       continue;
     }
     if (std::exchange(vm.metadata().epoch, epoch) < epoch) outdated.push_back(place);
+    if (vm.disk() != nullptr && !host_.disks->has_stamp(vm, group_.id_)) {
+      group_.condemn({place}, Condition::kDamaged, "its disk is not as it was saved");
+      continue;
+    }
     cleared.push_back(place);
   }
   group_.condemn(outdated, Condition::kSpent, "its save has been resumed before");
@@ -124,11 +129,13 @@ Status Resumption::load(const Places& places, bool templates) {
     host_.lock.yield();
   }
   const Status loaded = loader.load();
+  if (loaded.ok()) spdlog::info("save={} loaded: {}", group_.id_, crew.phases());
   doubts_templates_ = loader.doubts_templates();
   return loaded;
 }
 
-// A write that timed out may have been made, so only its repetition can end the wait.
+// A write that timed out may have been made, so only its repetition can end the wait. A
+// registry that is recovering is waited for likewise.
 Result<Resumption::Places> Resumption::spend(Places places) {
   std::set<uint64_t> raised;
   const std::vector<records::Vm> records = records_of(places);
@@ -136,8 +143,10 @@ Result<Resumption::Places> Resumption::spend(Places places) {
     Result<std::vector<records::Vm>> answer;
     while (!unheard_) {
       host_.lock.unlocked([&] { answer = host_.registry.spend_saves(some); });
-      terms_.awaits_registry = absl::IsUnavailable(answer.status());
+      terms_.awaits_registry =
+          absl::IsUnavailable(answer.status()) || absl::IsFailedPrecondition(answer.status());
       if (!terms_.awaits_registry) break;
+      for (const int place : places) group_.vm_at(place).saved->why = message_of(answer.status());
       unheard_ = host_.lock.wait_until([&] { return may_go_unheard(); }, 500ms);
     }
     terms_.awaits_registry = false;
@@ -162,6 +171,11 @@ Status Resumption::release(const Places& places) {
   // The epochs guard the save without it, so a disk that has turned read-only stops no VM.
   if (const Status marked = group_.mark(places, SaveFile::kSpent); !marked.ok())
     spdlog::warn("save={} {}", group_.id_, message_of(marked));
+
+  for (const int place : places) {
+    if (const Vm& vm = group_.vm_at(place); vm.disk() != nullptr)
+      host_.disks->make_lasting(vm).IgnoreError();  // With its new epoch. It will be tried again.
+  }
 
   std::vector<SaveNote> notes;
   for (const int place : places) {

@@ -62,13 +62,15 @@ void ArenaMemory::harvest(absl::FunctionRef<void(PageNumber)> visit) {
   region_.dirty_log().harvest(visit);
 }
 
+void ArenaMemory::pin(std::span<const PageNumber> pages, Pins& pins) const {
+  pins.reserve(pages.size());
+  for (const PageNumber page : pages) store_.prefetch(space_.at(page).frame);
+  for (const PageNumber page : pages) pins.add_mapped([&] { return space_.at(page).frame; });
+}
+
 std::unique_ptr<PageReader> ArenaMemory::read(std::span<const PageNumber> pages) const {
   auto reader = std::make_unique<Reader>(store_);
-  reader->pins().reserve(pages.size());
-  for_each(pages, [&](PageNumber page) REQUIRES(frames_lock) {
-    reader->pins().add(space_.at(page).frame);
-    return true;
-  });
+  pin(pages, reader->pins());
   return reader;
 }
 
@@ -117,6 +119,14 @@ Result<std::unique_ptr<PageWriter>> ArenaMemory::install(std::span<const PageNum
   return writer;
 }
 
+Result<std::unique_ptr<PageWriter>> ArenaMemory::install_first(std::span<const PageNumber> pages,
+                                                               Reservation& reservation) {
+  if (mapped_by_kernel()) return install(pages, reservation);
+  auto writer = std::make_unique<Writer>(store_);
+  pin(pages, writer->pins());
+  return writer;
+}
+
 Result<FrameId> ArenaMemory::share(PageNumber page) {
   const FramesLocked locked(store_);
   return space_.write_protect(page);
@@ -128,9 +138,14 @@ bool ArenaMemory::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resol
   for (FaultLine* line : {&control_.client_faults, &control_.workload_faults}) {
     const uint32_t count = std::min(line->count.load(), FaultLine::kMaxPages);
     if (count == 0) continue;
-    const bool served = std::all_of(
-        line->pages.begin(), line->pages.begin() + count,
-        [&](PageNumber page) { return raw(page) >= pages() || resolve(page, line->access); });
+    const bool ahead = line->access == Access::kWriteAhead;
+    const std::span wanted =
+        std::span(line->pages).first(ahead && control_.gate.closing() ? 1 : count);
+    const auto end = std::ranges::find_if_not(wanted, [&](PageNumber page) {
+      return raw(page) >= pages() || resolve(page, ahead ? Access::kWrite : line->access);
+    });
+    const bool served = ahead ? end != wanted.begin() : end == wanted.end();
+    if (ahead && end - wanted.begin() > 1) control_.gate.expect_writes();
     if (served) line->count = 0;
     all_served &= served;
     any_served |= served;

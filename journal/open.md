@@ -47,7 +47,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **A destination whose free frames are scattered can refuse a QEMU guest that fits,** for want of mappings, since `transfer/layout.h` needs whole free blocks ([frames-as-requests.md](frames-as-requests.md#what-is-still-to-do)). The test is `test_a_destination_whose_free_frames_are_scattered_takes_a_guest_that_fits`.
 1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and loses time before it goes on to another. Only a trial start would tell.
-1. **If a roll's drain with `--commit each` aborts half done, its retry can take the rest to another host,** and the roll ends `incomplete`. The schedule avoids a destination that has failed, and the second move does not know of the first half: `half-done-drain-leaves-a-roll-incomplete`.
 1. **120 migrations at once lose links on a busy machine.** Most links come back, but 2 of the 120 aborted in a run at a load of 135, and their VMs ran on. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
 1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
    ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.

@@ -67,7 +67,7 @@ What went wrong in the runs:
 - Loops of idle priority on the members' machines, which had helped an earlier review, made the first start about twice as slow.
 - In the first wave a leader whose writes took 274 ms gave up the lead, for no fault of its own. That took 0.1 s.
 
-Next, in order of worth:
+[overload.md](overload.md) tells what came of the first two of these, which were next:
 
 1. Have a host that is still shaking hands wait for its own member, and resume TLS sessions. Drop a queued connection whose caller has left. Wait for a crowd for as long as it keeps returning.
 2. Take `ration` and `sweep` out from under the lock that every call needs, and give the calls to etcd a poller of their own.

@@ -62,8 +62,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### An agent or a host is burdened
 
-1. **At 10,000 hosts, an overload of the registry can sustain itself.** A wave of 1,000 drains overloaded the members for over two minutes. A restart of all agents took 77 s, and gave up 3,140 live hosts for a while, since a host that waits dials the next member too
-   ([catalogue.md](catalogue.md#what-stands-in-the-way)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
+1. **At 10,000 hosts, one member that works alone is overloaded, and the others may not get through to it to finish their start.** They now keep a place in its queue of connections, which has not been tried at that size
+   ([overload.md](overload.md#what-went-wrong)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
 1. **One client without a pipeline gets 2,100 requests a second from a lent VM, where the goal is 5,000,** and `counters` takes 1.06 times its floor, where the goal is 1.05 ([loan-windows.md](loan-windows.md), [more-bases.md](more-bases.md)). Only their benchmarks show them.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.

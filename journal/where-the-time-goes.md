@@ -4,6 +4,8 @@
 On a fast link the *limit* is what a bare copy of the footprint takes over the same cable, with encryption, fresh memory and a hash of every page on both sides (`src/lab/bench/bare_copy.cc`).
 The customer's host does not fit twice into 128 GiB, so its full size here is a scale of 3/4.
 
+The latest tables for a fleet are in [bench/fleet.md](../bench/fleet.md) and [overload.md](overload.md#the-question-for-separate-machines).
+
 ## The first table, of cc9486b8
 
 These figures are from an independent review of that commit, and were not measured again for this table. The first column is one run on 32 Intel cores. The second is the quickest of three runs on 32 AMD cores, whose own host took up to eight cores away in some.

@@ -74,6 +74,7 @@ class Trial {
   void follow(const Move& move);
   void impose(const Weather::Rates& rates);
   void follow_weather();
+  void load(Machine& host);
   double least_work_kept(Duration time) const;
 
   const Drain& drain_;
@@ -207,6 +208,23 @@ void Trial::follow_weather() {
   }
 }
 
+void Trial::load(Machine& host) {
+  const auto& [from, until, share, longest_wait] = drain_.load;
+  const Time end = world_.scheduler.now() + until;
+  for (world_.scheduler.sleep(from); world_.scheduler.now() < end;) {
+    std::vector<Process*> waiting = {&host.agent().process()};
+    for (Copy* const copy : host.copies([&](const Copy&) { return world_.dice.chance(share); }))
+      waiting.push_back(&copy->process());
+    const Duration wait = world_.dice.scale(1ms, longest_wait);
+    for (Process* const process : waiting) ++process->freezes;
+    world_.deadlines.patrol();
+    world_.scheduler.sleep(wait);
+    for (Process* const process : waiting) world_.scheduler.thaw(*process);
+    world_.deadlines.patrol();
+    world_.scheduler.sleep(from_seconds(to_seconds(wait) * (1 - share) / share));
+  }
+}
+
 double Trial::least_work_kept(Duration time) const {
   double least = 1;
   for (const Guest& guest : guests_) {
@@ -232,6 +250,9 @@ Result<Figures> Trial::run() {
   const Time began = world_.scheduler.now();
   for (Guest& guest : guests_) guest.first_step = guest.life.steps;
   world_.scheduler.spawn([this] { follow_weather(); });
+  for (Machine* const host : {&source_, &destination_}) {
+    if (drain_.load.until > 0s) world_.scheduler.spawn([this, host] { load(*host); });
+  }
   ASSIGN_OR_RETURN(const Move* const move,
                    migrate(source_, destination_, staying_, drain_.options, /*drain=*/true));
   costs_.emplace(source_, destination_, *move);

@@ -25,11 +25,20 @@ struct Clients {
   uint32_t pages = kClientPages;
 };
 
+// Other work on both hosts, which keeps their processes waiting for a processor.
+struct Load {
+  Duration from{};  // Since the drain began.
+  Duration until{};
+  double share = 0.9;  // Of the time.
+  Duration longest_wait = 800ms;
+};
+
 struct Drain {
   Scenario scenario;  // The hosts, their templates and their guests. Its link is not used.
   Weather weather;
   api::MigrationOptions options;
   Clients clients;
+  Load load;
   // What the source has free as the drain begins, if that is less than the scenario leaves it.
   std::optional<uint64_t> source_free_bytes;
   uint64_t seed = 1;         // For the timing of threads and clients.

@@ -21,6 +21,7 @@ struct Flags {
   std::string rates = "1000";
   std::string round_trip = "0.1ms";
   std::vector<std::string> changes;
+  std::string load = "0s-0s";
   std::string mode;
   std::string bandwidth;
   std::string timeout;
@@ -73,6 +74,10 @@ Result<Drain> describe(const Flags& flags) {
     ASSIGN_OR_RETURN(change.rates, parse_rates(parts.second));
   }
   std::ranges::stable_sort(drain.weather.changes, {}, &Weather::Change::at);
+
+  const std::pair<std::string, std::string> load = absl::StrSplit(flags.load, '-');
+  ASSIGN_OR_RETURN(drain.load.from, parse_duration(load.first));
+  ASSIGN_OR_RETURN(drain.load.until, parse_duration(load.second));
 
   drain.weather.largest_packet = flags.largest_packet;
   ASSIGN_OR_RETURN(drain.limit, parse_duration(flags.limit));
@@ -159,10 +164,11 @@ int main(int argc, char** argv) {
   app.add_option("--count", flags.count, "How many guests each set has instead");
   app.add_option("--mbit", flags.rates, "The link's rate, or each way's, as in 1000/400");
   app.add_option("--rtt", flags.round_trip, "The round trip");
-  // This and --largest-packet, --bandwidth, --timeout and --source-free each hinder the drain, and
+  // This and --load, --largest-packet, --bandwidth, --timeout and --source-free each hinder the drain, and
   // have no gain to measure. They are off so that the usual figure is that of a clear link. Turn
   // them on to reproduce a hard case. See journal/policy.md and journal/endings.md.
   app.add_option("--at", flags.changes, "A change of rates: 1s=1000/2, 2s=cut or 2s=cut+etcd");
+  app.add_option("--load", flags.load, "When other work starves both hosts, such as 2s-20s");
   app.add_option("--mode", flags.mode, "auto, precopy, postcopy or relay");
   app.add_option("--largest-packet", flags.largest_packet, "The path drops larger ones");
   app.add_option("--bandwidth", flags.bandwidth, "The drain's own limit, such as 10mbit");

@@ -167,19 +167,43 @@ void Hypervisor::tick() {
     const FramesLocked locked(*store_);
     store_->free_list().age();
   }
-  for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
-  merger_.take_on(select(TemplateMerger::is_due));
-  if (const Instant now = environment_.now(); !unprotector_.rests(now))
-    unprotector_.take_on(select([&](const Vm& vm) { return unprotector_.is_due(vm); }), now);
   const auto is_lost = [](const Vm& vm) {
     return !vm.whole() && (vm.idle() || vm.activity == Activity::kQuarantined);
   };
-  for (const auto& vm : select(is_lost)) {
+  const bool unprotects = !unprotector_.rests(environment_.now());
+  std::vector<std::shared_ptr<Vm>> to_merge;
+  std::vector<std::shared_ptr<Vm>> to_unprotect;
+  std::vector<std::shared_ptr<Vm>> troubled;
+  // Each look at a VM is several misses in the cache. So there is only one, and a crowd takes turns
+  // with others at the lock.
+  constexpr int kVmsInATurn = 128;
+  for (auto next = vms_.begin(); next != vms_.end();) {
+    const Instant now = environment_.now();
+    for (int seen = 0; seen < kVmsInATurn && next != vms_.end(); ++seen) {
+      const std::shared_ptr<Vm>& vm = next++->second;
+      vm->sample(now);
+      if (TemplateMerger::is_due(*vm)) to_merge.push_back(vm);
+      if (unprotects && unprotector_.is_due(*vm)) to_unprotect.push_back(vm);
+      if (!vm->alive() || vm->waiting_for_memory()) troubled.push_back(vm);
+    }
+    if (next == vms_.end()) break;
+    const std::string name = next->first;
+    environment_.yield();
+    next = vms_.lower_bound(name);
+  }
+  merger_.take_on(to_merge);
+  if (unprotects) unprotector_.take_on(to_unprotect, environment_.now());
+  std::erase_if(troubled, [&](const auto& vm) { return find(vm->name()) != vm; });
+  for (const auto& vm : troubled) {
+    if (!is_lost(*vm)) continue;
     if (vm->idle()) deaths_.push_back(vm->metadata().id);
     destroy(*vm);
   }
-  serve_starved();
-  for (const auto& vm : select(&Vm::outlives_process)) relaunch_if_due(vm);
+  for (const auto& vm : troubled) {
+    if (vm->waiting_for_memory() && vm->metadata().standing != Standing::kGone)
+      guest_signalled(*vm);
+  }
+  for (const auto& vm : troubled) relaunch_if_due(vm);
 }
 
 void Hypervisor::serve_starved() {

@@ -205,6 +205,7 @@ void Destination::report_overdue() {
   const bool commit_is_late = now() - leased_since_ > lease() - kLeaseSlack;
   for (const GuestIndex guest : group().indexes()) {
     const destination_loan::State& loan = protocol_.loan(guest);
+    if (is<destination_loan::Arriving>(loan)) continue;
     if (destination_loan::stays(loan) && !commit_is_late) continue;
     // One that the source has recalled gets no more pages or receipts, and nobody waits for it.
     const auto* const borrowed = std::get_if<destination_loan::Borrowed>(&loan);

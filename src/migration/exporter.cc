@@ -52,6 +52,7 @@ bool Exporter::survey_some() {
 
 void Exporter::send_offer() {
   sender_.describe(offer_);
+  copies_ahead_ &= std::ranges::none_of(offer_.guests(), &wire::Offer::Guest::mappings);
   offer_.set_wants_bases(compresses_);
   if (compresses_) sender_.packer().differ().offer_bases(group_, offer_);
   for (const GuestIndex guest : group_.indexes()) {
@@ -169,6 +170,11 @@ void Exporter::harvest(policy::Staging staging) {
   send_stale();
 }
 
+// An idle link is the host's doing only if there is something to send.
+void Exporter::note_use_of_link(bool busy) {
+  if (in<SendingMaps, Copying>() && linked() && !ran_dry_) gauge_.note_use(busy);
+}
+
 // In a crowd, those that write less than a page in a tick take turns, unless they are rationed.
 bool Exporter::looks_at(GuestIndex guest) const {
   return rota_.is_turn_of(guest) || throttle_ ||
@@ -182,7 +188,7 @@ void Exporter::measure(policy::Staging staging) {
   received_.sample(source_.bytes_received(), now);
   dirty_rate_.sample(sender_.counts().pages_dirtied, now);
   const Duration last_watched = std::exchange(situation_.watched, now - *watching_since_);
-  situation_.link = {gauge_.pages_per_s()};
+  situation_.link = {gauge_.pages_per_s(), gauge_.busy_share()};
   situation_.back = return_gauge_.figures(gauge_.pages_per_s());
   situation_.staging = staging;
   situation_.round_trip = source_.round_trip();
@@ -303,6 +309,7 @@ void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
 
 bool Exporter::pack_queued(Message& message) {
   const std::shared_ptr<Selection> selection = sender_.packer().take();
+  ran_dry_ = !selection;
   if (!selection) return false;
   bool clean = false;
   source_.host().environment().concurrently(
@@ -341,13 +348,13 @@ bool Exporter::may_send_noise(const Message& message) {
 }
 
 // What can land while the destination builds its tables and starts the guests.
-policy::PageSources Exporter::early_pages(size_t room) const {
+policy::PageSources Exporter::early_pages(size_t room) {
   policy::PageSources sources;
   if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
   sources.emplace_back(policy::Shares{});
-  const bool has_kernel_maps = std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
-  const uint32_t mapped = copies_ahead_ && !has_kernel_maps ? sender_.guests_mapped() : 0;
-  for (uint32_t guest = 0; guest < mapped && room > 0; ++guest) {
+  const uint32_t mapped = copies_ahead_ ? sender_.guests_mapped() : 0;
+  while (sent_early_ < mapped && pages_left(GuestIndex{sent_early_}) == 0) ++sent_early_;
+  for (uint32_t guest = sent_early_; guest < mapped && room > 0; ++guest) {
     const size_t pages = pages_left(GuestIndex{guest});
     if (pages > 0) sources.emplace_back(policy::PrivatePages{GuestIndex{guest}, 0});
     room -= std::min(room, pages);
@@ -400,7 +407,7 @@ bool Exporter::pack_fetched(Message& message) {
 
 // It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.
 std::string Exporter::obstacle() const {
-  if (situation_.stuck_for < policy::kStuckUntilStopped) return "";
+  if (situation_.stuck_for < policy::Ladder::kStuckUntilStopped) return "";
   const auto rate = [](const RateMeter& meter) {
     return format_bytes(static_cast<uint64_t>(meter.per_second()));
   };

@@ -52,6 +52,8 @@ class Exporter {
 
   // On every tick: takes the dirty logs, and brings the plan up to date.
   void harvest(policy::Staging staging);
+  // On every tick, too: whether the link has any pages waiting for it.
+  void note_use_of_link(bool busy);
   // The guests that it has just decided to call home.
   policy::Guests take_recalls() { return std::exchange(recalls_, {}); }
   // The guests that should pause for their handover now.
@@ -121,14 +123,14 @@ class Exporter {
   // Tops the queue up from what `choose` gives for so many pages.
   void enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose);
   bool pack_queued(Message& message);
-  policy::PageSources early_pages(size_t room) const;
+  policy::PageSources early_pages(size_t room);
 
   Participant& source_;
   const protocol::SourceProtocol& protocol_;
   const Group& group_ = source_.group();
   const uint64_t audit_seed_;
-  const bool copies_ahead_;  // Before the handover.
-  const bool compresses_;    // Or else no size may depend on the contents.
+  bool copies_ahead_;      // Private pages, before the destination is ready.
+  const bool compresses_;  // Or else no size may depend on the contents.
 
   Sender sender_;
   PerGuest<Guest> guests_;
@@ -146,6 +148,7 @@ class Exporter {
   policy::Guests recalls_;
   std::optional<policy::GrowthWatch> growth_;  // Once admitted.
   bool head_start_due_ = false;                // The bulk lane waits for it.
+  bool ran_dry_ = true;                        // It had nothing to send when it was last asked.
 
   bool paused_ = false;
   bool waiting_ = false;
@@ -158,6 +161,7 @@ class Exporter {
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
   uint64_t shared_fetches_ = 0;
   uint64_t harvests_ = 0;
+  uint32_t sent_early_ = 0;  // The first guests, of which nothing is left to send ahead.
   Rota rota_;
 };
 

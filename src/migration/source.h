@@ -51,6 +51,9 @@ class Source final : public Participant {
   // Puts in the process that executes a guest of the group, if that is not here.
   void locate(const Vm& vm, api::Vm& description) const;
 
+  // On every tick: whether any pages are waiting for the link.
+  void note_use_of_link(bool busy) { exporter_.note_use_of_link(busy); }
+
   // For the operator. A paused migration recalls its guests and sends no pages, but keeps its link
   // and all that has landed. Guests that already have leave still commit.
   void pause(std::string by);

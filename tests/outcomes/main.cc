@@ -164,9 +164,9 @@ int main(int argc, char** argv) {
   app.add_option("--count", flags.count, "How many guests each set has instead");
   app.add_option("--mbit", flags.rates, "The link's rate, or each way's, as in 1000/400");
   app.add_option("--rtt", flags.round_trip, "The round trip");
-  // This and --load, --largest-packet, --bandwidth, --timeout and --source-free each hinder the drain, and
-  // have no gain to measure. They are off so that the usual figure is that of a clear link. Turn
-  // them on to reproduce a hard case. See journal/policy.md and journal/endings.md.
+  // This and --load, --largest-packet, --bandwidth, --timeout and --source-free each hinder the
+  // drain, and have no gain to measure. They are off so that the usual figure is that of a clear
+  // link. Turn them on to reproduce a hard case. See journal/policy.md and journal/endings.md.
   app.add_option("--at", flags.changes, "A change of rates: 1s=1000/2, 2s=cut or 2s=cut+etcd");
   app.add_option("--load", flags.load, "When other work starves both hosts, such as 2s-20s");
   app.add_option("--mode", flags.mode, "auto, precopy, postcopy or relay");

@@ -63,7 +63,10 @@ Outbound::Outbound(Host& host, const MigrationEntry& entry)
 }
 
 void Outbound::run(const HostEntry& destination, const Provisos& provisos, bool skip_if_silent) {
-  driver_.start([this]() REQUIRES(host_lock) { publish(); });
+  driver_.start([this]() REQUIRES(host_lock) {
+    source_->note_use_of_link(driver_.bottleneck() != Carrier::Bottleneck::kSender);
+    publish();
+  });
   const Status opened = open(destination, provisos);
   on_record_ = opened.ok();
   forbidden_ = !opened.ok() && !absl::IsUnavailable(opened);

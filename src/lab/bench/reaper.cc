@@ -29,8 +29,10 @@ bool mount_own_proc() {
 // Orphans become the reaper's children, so each round reaches one generation further.
 void kill_descendants() {
   do {
-    for (const pid_t child : children_of(::getpid())) ::kill(child, SIGKILL);
-  } while (::wait(nullptr) > 0);
+    const auto children = children_of(::getpid());
+    for (const pid_t child : children) ::kill(child, SIGKILL);
+    for (const pid_t child : children) ::waitpid(child, nullptr, 0);
+  } while (::waitpid(-1, nullptr, WNOHANG) >= 0);
 }
 
 int wait_for_either(const Fd& caller, pid_t worker) {

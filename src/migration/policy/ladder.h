@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "migration/policy/situation.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan::policy {
 
@@ -19,6 +21,12 @@ class Ladder {
     kFetch,  // They leave with pages missing.
     kStop,   // They go without a loan, as soon as that stop would be short enough.
   };
+  // The shares of the link that guests may use up at kSlow, and from kSlower on.
+  static constexpr std::array kRations = {0.5, 0.1};
+  // A migration that has come no nearer to its end for so long goes to kSlower, and to kStop.
+  static constexpr Duration kStuckUntilSlowed = kPatience / 6;
+  static constexpr Duration kStuckUntilStopped = kPatience / 2;
+
   struct Troubles {
     bool diverges = false;     // A wave that has to converge has just had a setback.
     bool loan_failed = false;  // A guest is home again after all had left.

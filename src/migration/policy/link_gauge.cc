@@ -42,6 +42,20 @@ void LinkGauge::look_for_surge(Duration round_trip, Instant now) {
   delivery_.sample(bytes, since);
 }
 
+// Ticks are counted and not timed, so that a host which has stood still once is not called slow.
+void LinkGauge::note_use(bool busy) {
+  busy_share_ +=
+      ((busy ? 1 : 0) - busy_share_) * to_seconds(kTickInterval) / to_seconds(kRateWindow);
+}
+
+double LinkGauge::proven_pages_per_s() const {
+  const double shown = std::max(bytes_per_s_.value_or(early_bytes_per_s_), surge_bytes_per_s_);
+  const double while_busy = shown / kPageBytes / std::max(busy_share_, 1.0 / kMostBatchPages);
+  const auto limit = static_cast<double>(bandwidth_bits_per_s_);
+  return limit > 0 ? std::max(std::min(to_pages(limit), while_busy), shown / kPageBytes)
+                   : while_busy;
+}
+
 void LinkGauge::start_again() {
   surge_from_.reset();
   surge_bytes_per_s_ = 0;

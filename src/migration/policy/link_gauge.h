@@ -28,6 +28,9 @@ class LinkGauge {
   // The destination has had this much in all. Only a link that has work to do says how fast it is,
   // so call this only while it has.
   void delivered(uint64_t bytes, Duration round_trip, Instant now);
+  // On every tick in which it had work to do: whether any of that was waiting for the link. If not,
+  // the link was waiting for this host.
+  void note_use(bool busy);
   // There is a new link. Until that has been measured, it is taken to be like the last.
   void start_again();
   // There is a new limit, so what has been measured no longer holds.
@@ -38,10 +41,12 @@ class LinkGauge {
   std::optional<double> bytes_per_s() const { return bytes_per_s_; }
   // Measured, or else assumed.
   double pages_per_s() const;
-  // What the link has lately shown that it can do at least, even before it has been measured.
-  double proven_pages_per_s() const {
-    return std::max(bytes_per_s_.value_or(early_bytes_per_s_), surge_bytes_per_s_) / kPageBytes;
-  }
+  // The share of the time in which the link, and not this host, was what held that rate back.
+  double busy_share() const { return busy_share_; }
+  // What the link has lately shown that it can do while it is busy, even before it has been
+  // measured. Messages go by this. If they went by the rate, a slow host would send small ones,
+  // which cost it the most.
+  double proven_pages_per_s() const;
 
  private:
   void look_for_surge(Duration round_trip, Instant now);
@@ -53,6 +58,7 @@ class LinkGauge {
   RateMeter delivery_{kRateWindow};
   std::optional<double> bytes_per_s_;
   double early_bytes_per_s_ = 0;
+  double busy_share_ = 1;
   // The rate over the last few heartbeats, and where the next such sample begins.
   double surge_bytes_per_s_ = 0;
   std::optional<std::pair<uint64_t, Instant>> surge_from_;

@@ -11,6 +11,8 @@ namespace {
 // What the way back carries, in the pages that guests write at home.
 double capacity(const Situation& now) { return now.back.pages_per_s / now.back.cost; }
 
+double bearable(const Situation& now) { return (1 + kUsualBudget.to_way_back) * capacity(now); }
+
 // The share of the whole migration that the rest of these guests' copy takes.
 double share_left(const Situation& now, const Guests& guests) {
   const double left_s = to_seconds(time_to_send(now, frames_of(now, guests)));
@@ -18,7 +20,7 @@ double share_left(const Situation& now, const Guests& guests) {
 }
 
 bool outrun(const Situation& now) {
-  return writes_of(now, now.guests.all()) > kOutrunning * now.link.pages_per_s;
+  return writes_of(now, now.guests.all()) > 2 * now.link.pages_per_s;
 }
 
 }  // namespace
@@ -45,11 +47,18 @@ Duration time_to_send(const Situation& now, double frames) {
 Duration time_to_audit(double frames) { return from_seconds(frames / kAuditPagesPerS); }
 
 double negligible_frames(const Situation& now) {
-  return now.link.pages_per_s *
-         to_seconds(std::min(now.max_stall, kDefaultMaxStall) / kNegligiblePartOfStall);
+  return now.link.pages_per_s * to_seconds(std::min(now.max_stall, kDefaultMaxStall) / 10);
+}
+
+bool short_of_processors(const Situation& now) {
+  return now.link.busy_share < 0.5 && now.link.pages_per_s < kProcessorPagesPerS;
 }
 
 Loans loans(const Situation& now) {
+  // Replies need a page for each guest that writes at least this often.
+  constexpr Duration kStarvedTime = 250ms;
+  // On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
+  constexpr double kLeastReturnPagesPerS = 300;
   if (now.staging == Staging::kNone || now.round_trip > kLongestPathForLoans) return Loans::kNone;
   if (now.back.measured) {
     double needed = 0;
@@ -64,12 +73,13 @@ Loans loans(const Situation& now) {
 bool loans_pay(const Situation& now) {
   const Guests home = now.at(Place::kHome);
   const double frames = frames_of(now, home);
-  return writes_of(now, home) > kWaste * now.link.pages_per_s ||
-         time_to_audit(frames) > kDefaultMaxStall + kWaste * time_to_send(now, frames);
+  return writes_of(now, home) > kNegligibleShare * now.link.pages_per_s ||
+         time_to_audit(frames) > kDefaultMaxStall + kNegligibleShare * time_to_send(now, frames);
 }
 
 // On average half of them are on loan, and half of the writes at home fall on pages that were sent.
 bool loans_drag(const Situation& now, double frames) {
+  if (short_of_processors(now)) return true;
   const double resent = writes_of(now, now.guests.all()) / 2 / now.link.pages_per_s;
   const Duration saved = time_to_send(now, resent * frames) +
                          std::max<Duration>(time_to_audit(frames) - kDefaultMaxStall, 0s);
@@ -90,21 +100,21 @@ Guests lendable(const Situation& now, const Guests& guests) {
   if (loans(now) < Loans::kLong) return {};
   Guests lightest = guests;
   sort_lightest_first(now, lightest);
-  double room = (1 + kWorkAtStake) * capacity(now) - writes_of(now, now.departed());
+  double room = bearable(now) - writes_of(now, now.departed());
   std::erase_if(lightest,
                 [&](GuestIndex guest) { return (room -= now.guests[guest].writes_per_s) < 0; });
   return lightest;
 }
 
 Guests excess(const Situation& now) {
-  if (share_left(now, now.at(Place::kHome)) <= kWorkAtStake) return {};
+  if (share_left(now, now.at(Place::kHome)) <= kNegligibleShare) return {};
   Guests lent = now.at(Place::kAway);
   if (loans(now) < Loans::kLong) return lent;
   double load = writes_of(now, lent);
-  if (load <= kUnbearableLoad * capacity(now)) return {};
+  if (load * (1 - kBudgetIfOutrun.to_way_back) <= capacity(now)) return {};  // A recall costs too.
   sort_lightest_first(now, lent);
   Guests heaviest;
-  for (; !lent.empty() && load > (1 + kWorkAtStake) * capacity(now); lent.pop_back()) {
+  for (; !lent.empty() && load > bearable(now); lent.pop_back()) {
     load -= now.guests[lent.back()].writes_per_s;
     heaviest.push_back(lent.back());
   }
@@ -115,12 +125,12 @@ bool affordable(const Situation& now, const Guests& wave) {
   const double writes = writes_of(now, now.at(Place::kAway)) + writes_of(now, wave);
   if (writes <= capacity(now)) return true;
   return (1 - capacity(now) / writes) * share_left(now, wave) <=
-         (outrun(now) ? kWorkAtStakeIfOutrun : kWorkAtStake);
+         (outrun(now) ? kBudgetIfOutrun : kUsualBudget).to_way_back;
 }
 
 bool worth_a_crawl(const Situation& now, const Guests& wave) {
   return outrun(now) && now.total(&GuestFigures::resends_per_s, wave) > now.link.pages_per_s / 2 &&
-         share_left(now, wave) <= kCrawlShareIfOutrun;
+         share_left(now, wave) <= kBudgetIfOutrun.to_faults;
 }
 
 Duration stop_time(const Situation& now, const Guests& guests) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // What a choice would cost, by a model of three rates: what the link carries, what the way back
-// carries, and what a host audits.
+// carries, and what the hosts' processors allow.
 //
 //   at home    A guest loses no work, but each page that it writes after the copy is sent again.
 //   on loan    Nothing is sent twice, but all that it writes takes the way back, and some of the
@@ -10,11 +10,41 @@
 //   lacking    On loan with pages missing, it may do no work at all until they have come.
 //   stopped    Without a loan, it stands still for the rest of its copy, its audit and the commit.
 //
-// These are plain functions of a Situation. The planners choose among them.
+// These are plain functions of a Situation, five prices and the work that guests are promised. The
+// planners choose among them. journal/planner.md has the measurements.
 
 #include "migration/policy/situation.h"
 
 namespace caravan::policy {
+
+// ---- The prices
+
+// What a host is reckoned to audit in a second. One with a few processors to spare does more.
+inline constexpr double kAuditPagesPerS = 1.5e6;
+// A host that sends less, while the link waits for it, has not even one processor for the copy.
+inline constexpr double kProcessorPagesPerS = 50'000;
+// What a lent guest's write takes from the copy, where the two compete for the processors.
+inline constexpr Duration kLentWriteTime = 500ns;
+// What each lent guest adds to the time that a page of the copy takes the hosts, by its clients'
+// requests and its checkpoints. Only a fast link leaves them so little to spare that it shows.
+inline constexpr Duration kLoanDrag = 2ns;
+// What it takes to start, hand over and commit a guest, however small.
+inline constexpr Duration kGuestTime = 2ms;
+
+// ---- What may be spent
+
+// So small a share of the link, of the drain or of the guests' work is not worth a change of plan.
+inline constexpr double kNegligibleShare = 0.02;
+
+// The share of their work that guests may lose, in one way or the other.
+struct WorkBudget {
+  double to_way_back;  // To one that is too small. That saves sending far more twice.
+  double to_faults;    // By running with pages missing, for this share of the migration.
+};
+inline constexpr WorkBudget kUsualBudget{kNegligibleShare, 0.035};  // They are promised 95%.
+inline constexpr WorkBudget kBudgetIfOutrun{0.2, 0.17};  // 80%, if they write twice the link.
+
+// ---- The model
 
 // What the destination lacks of these guests.
 double frames_of(const Situation& now, const Guests& guests);
@@ -25,6 +55,10 @@ Duration time_to_send(const Situation& now, double frames);
 Duration time_to_audit(double frames);
 // So few are gone before anybody has waited for them.
 double negligible_frames(const Situation& now);
+
+// Whether the copy is slow for want of processors. Then no loan pays, since it needs the same ones,
+// and to slow the guests makes the copy faster as well as shorter.
+bool short_of_processors(const Situation& now);
 
 // What the hosts and the way back allow, from the worst to the best.
 enum class Loans {

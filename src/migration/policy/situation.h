@@ -42,6 +42,7 @@ struct GuestFigures {
 // Rates are in pages a second, before compression.
 struct LinkFigures {
   double pages_per_s = 0;  // Zero only until the first harvest.
+  double busy_share = 1;   // For the rest of the time, the link waits for the source.
 };
 
 struct ReturnFigures {

@@ -1,11 +1,10 @@
 #pragma once
 
-// Every number that the policy goes by, and why. None of them can break a promise: those that the
-// promises rest on are in protocol/timing.h. The measurements behind them are in the journal
-// (planner.md, relay.md, credit.md and admission.md), and tests/outcomes holds them to their
-// results.
+// The numbers by which the policy measures, sizes its messages, gives credit and admits a group.
+// The plan's own are in model.h. None of them can break a promise: those that the promises rest on
+// are in protocol/timing.h. The measurements behind them are in the journal (relay.md, credit.md
+// and admission.md), and tests/outcomes holds them to their results.
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -64,74 +63,11 @@ inline constexpr uint32_t kPaddingMessages = 20;
 inline constexpr Duration kCostWindow = 500ms;
 inline constexpr double kCostPriorPages = 300;
 
-// ---- The hosts, as the model has them. journal/planner.md has the measurements.
+// ---- Rations
 
-// What a host is reckoned to audit in a second. One with a few processors to spare does more.
-inline constexpr double kAuditPagesPerS = 1.5e6;
-// What a lent guest's write takes from the copy, where the two compete for the processors.
-inline constexpr Duration kLentWriteTime = 500ns;
-// What each lent guest adds to the time that a page of the copy takes the hosts, by its clients'
-// requests and its checkpoints. Only a fast link leaves them so little to spare that it shows.
-inline constexpr Duration kLoanDrag = 2ns;
-// What it takes to start, hand over and commit a guest, however small.
-inline constexpr Duration kGuestTime = 2ms;
-// More would hold a host's lock, and so every client, for a large part of the stall budget.
-inline constexpr size_t kMostHandoversInATick = 64;
-
-// ---- Waves
-
-// To waste less than this share of the link is not worth a loan, a smaller wave or a fault.
-inline constexpr double kWaste = 0.02;
-// A wave of several guests is at most this share of the drain. It keeps
-// the waves of a thousand forks so few that their audits keep up.
-inline constexpr double kWaveShare = 0.02;
-// A backlog is gone before anybody has waited for it if it takes this part of the stall budget.
-inline constexpr int kNegligiblePartOfStall = 10;
-
-// ---- The work that guests may lose. They are promised 95% of it.
-
-// How long a guest may run with pages missing, as a share of the whole migration.
-inline constexpr double kCrawlShare = 0.035;
-// What a way back that is too small may cost them. That saves sending far more twice.
-inline constexpr double kWorkAtStake = 0.02;
-// Guests that outrun the link so many times are promised only 80%.
-inline constexpr double kOutrunning = 2;
-inline constexpr double kWorkAtStakeIfOutrun = 0.2;
-// They may run with pages missing for this share of the migration, once more than half of what the
-// link carries is sent again.
-inline constexpr double kCrawlShareIfOutrun = 0.17;
-
-// ---- A way back that is too small
-
-// Guests are recalled when they have written so many times what it carries, in this many reviews in
-// a row. Those are counted and not timed, so that a source that has stood still recalls nobody.
-// A crowd waits for as long as it would take to lend it again.
-inline constexpr double kUnbearableLoad = 1.25;
-inline constexpr int kReviewsBeforeRecall = 5;
-// On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
-inline constexpr double kLeastReturnPagesPerS = 300;
-// The way back is *starved* if it cannot carry a page for each guest that writes in this time,
-// which is the least that replies need.
-inline constexpr Duration kStarvedTime = 250ms;
-
-// ---- Pre-copy
-
-// It has had a setback if, in a kRateWindow, the backlog shrank by less than this share of what was
-// sent.
-inline constexpr double kLeastGain = 0.15;
-// The share of the link that guests may use up after each setback. Past the last, pre-copy gives up
-// on converging.
-inline constexpr std::array kRations = {0.5, 0.1};
 // A guest may save up its ration for this long, or this many pages, so that a short burst is free.
 inline constexpr Duration kRationSavingTime = 50ms;
 inline constexpr double kLeastRationSaved = 4;
-
-// ---- A migration that makes no progress
-
-// After this long its guests are slowed until they converge, and after this long they go without a
-// loan. The protocol gives up at kPatience.
-inline constexpr Duration kStuckUntilSlowed = 10s;
-inline constexpr Duration kStuckUntilStopped = 30s;
 
 // ---- Messages of pages
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "migration/policy/situation.h"
@@ -25,6 +26,10 @@ class Wave {
 
   // Pages that nobody has been seen to write.
   bool has_cold_pages(const Situation& now) const;
+  bool lacks_at_most(const Situation& now, double frames) const;
+  // Those that a message of so many pages may take them from. It is called for each message, so it
+  // passes over the first guests once their cold pages have gone.
+  std::span<const GuestIndex> next_up(const Situation& now, size_t room);
   // No more is left than will always be: next to nothing, or what one harvest brings.
   bool converged(const Situation& now) const;
   // Call it on every review in which the wave should be shrinking. It gives true after a
@@ -39,6 +44,7 @@ class Wave {
   };
 
   Guests guests_;
+  size_t without_cold_pages_ = 0;  // At its head, since the last review.
   std::optional<Sample> last_;
 };
 

@@ -45,7 +45,11 @@ Guests WavePlanner::review(const Situation& now) {
   line_is_fresh_ = false;
   handovers_ = 0;
 
-  const bool setback = !wave_.empty() && !wave_.has_cold_pages(now) && now.may_hand_over &&
+  // Cold pages must go in any case. But a host that is short of processors sends them no faster
+  // than the guests allow.
+  const bool judged =
+      !wave_.has_cold_pages(now) || (short_of_processors(now) && ladder_.step() < Step::kSlower);
+  const bool setback = !wave_.empty() && judged && now.may_hand_over &&
                        wave_.set_back(now, frames_of(now, wave_.guests()));
   set_back_ |= setback;
   ladder_.review(now, {.diverges = setback && must_converge(now),
@@ -132,8 +136,8 @@ void WavePlanner::form_wave(const Situation& now) {
   for (double frames = 0, writes = 0; size < early_; ++size) {
     frames += now.guests[line_[size]].backlog;
     writes += now.guests[line_[size]].writes_per_s;
-    if (size > 0 && (frames > kWaveShare * static_cast<double>(now.footprint) ||
-                     writes > kWaste * now.link.pages_per_s))
+    if (size > 0 && (frames > kNegligibleShare * static_cast<double>(now.footprint) ||
+                     writes > kNegligibleShare * now.link.pages_per_s))
       break;
   }
   last_wave_ = early_ == 0 && mode_ != Options::POSTCOPY;
@@ -153,7 +157,7 @@ Guests WavePlanner::due(const Situation& now) {
   if (now.link.pages_per_s == 0 || ((!at_once || now.heavy) && now.shares_left > 0)) return {};
   if (wave_.empty() && ready_.empty()) form_wave(now);
   const bool copied =
-      !wave_.empty() && (frames_of(now, wave_.guests()) <= may_lack_ || wave_.converged(now));
+      !wave_.empty() && (wave_.lacks_at_most(now, may_lack_) || wave_.converged(now));
   if (!copied && ready_.empty()) return {};
   if (holds_back(now)) {
     wave_.add(std::exchange(ready_, {}));  // Their copy must be kept up.
@@ -187,18 +191,18 @@ double WavePlanner::may_lack(const Situation& now) const {
     return step == Step::kFetch || (step == Step::kStop && (set_back_ || !lends_)) ? kAll : 0;
   }
   if (set_back_ || worth_a_crawl(now, wave_.guests())) return kAll;
-  const bool wasteful =
-      now.total(&GuestFigures::resends_per_s, wave_.guests()) > kWaste * now.link.pages_per_s;
+  const bool wasteful = now.total(&GuestFigures::resends_per_s, wave_.guests()) >
+                        kNegligibleShare * now.link.pages_per_s;
   if (!wasteful || !affordable(now, wave_.guests())) return 0;
   double hottest = 0;  // These are written again as soon as they are sent.
   for (const GuestIndex guest : wave_.guests()) hottest += now.guests[guest].by_heat[kHottest];
-  return std::max(hottest, kCrawlShare * static_cast<double>(now.footprint));
+  return std::max(hottest, kUsualBudget.to_faults * static_cast<double>(now.footprint));
 }
 
 // Whether the wave's guests are better off rationed at home than lent with pages missing.
 bool WavePlanner::must_converge(const Situation& now) const {
   if (mode_ == Options::PRECOPY || (last_wave_ && loans(now) < Loans::kLong)) return true;
-  return last_wave_ && now.back.pages_per_s < kRations.front() * now.link.pages_per_s &&
+  return last_wave_ && now.back.pages_per_s < Ladder::kRations.front() * now.link.pages_per_s &&
          !affordable(now, wave_.guests());
 }
 
@@ -229,9 +233,12 @@ bool WavePlanner::can_stop(const Situation& now) const {
 PageSources WavePlanner::next_pages(const Situation& now, size_t room) {
   follow_places(now);
   // Only every other message follows a fault, so that the copy gets on elsewhere too.
-  PageSources sources = policy::next_pages(
-      now, {.lacking = lacking_, .wave = wave_.empty() ? ready_ : wave_.guests(), .line = line_},
-      room, /*follow_fault=*/!followed_fault_);
+  PageSources sources =
+      policy::next_pages(now,
+                         {.lacking = lacking_,
+                          .wave = wave_.empty() ? ready_ : wave_.next_up(now, room),
+                          .line = line_},
+                         room, /*follow_fault=*/!followed_fault_);
   followed_fault_ = std::ranges::any_of(
       sources, [](const PageSource& source) { return std::holds_alternative<Fault>(source); });
   // The hottest pages come back as fast as they go, and the first guest's would keep out all

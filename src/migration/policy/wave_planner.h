@@ -8,9 +8,17 @@
 #include "migration/policy/ladder.h"
 #include "migration/policy/model.h"
 #include "migration/policy/planner.h"
+#include "migration/policy/tuning.h"
 #include "migration/policy/wave.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan::policy {
+
+// More would hold a host's lock, and so every client, for a large part of the stall budget.
+inline constexpr size_t kMostHandoversInATick = 64;
+// Guests are recalled when the way back has been too small for the stall budget's length. Reviews
+// are counted and not timed, so that a source that has stood still recalls nobody.
+inline constexpr int kReviewsBeforeRecall = kDefaultMaxStall / kTickInterval;
 
 // The plan for a migration. model.h has the costs that it weighs.
 //
@@ -29,7 +37,7 @@ namespace caravan::policy {
 //
 // That is `relay`. With `precopy` all guests are in the last wave, which must converge, and with
 // `postcopy` that wave leaves at once. `auto` is a relay from the moment that loans pay, except
-// while a crowd of them would slow the copy by more than that.
+// while they would slow the copy by more than that, as a crowd does, or any on a starved host.
 class WavePlanner : public Planner {
  public:
   WavePlanner(Mode mode, bool commit_each, bool in_order = false);

@@ -107,24 +107,26 @@ api::Host describe_host(const Host& host) {
   description.set_frames_idle(host.hypervisor.idle_frames());
   description.set_store_path(
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
-  description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
   description.set_vms_lost(host.vms_lost);
-  const auto count = [&](Standing standing) REQUIRES(host_lock) {
-    return host.hypervisor
-        .select([&](const Vm& vm) REQUIRES(host_lock) {
-          return vm.metadata().standing == standing && !is_quarantined(vm) && !vm.saved;
-        })
-        .size();
-  };
-  description.set_vms_in_doubt(count(Standing::kInDoubt));
-  description.set_vms_arriving(count(Standing::kArriving) + count(Standing::kInDoubt));
-  description.set_vms(host.hypervisor.vms().size() - description.vms_arriving());
-  for (const auto& vm : host.hypervisor.select(is_quarantined))
-    description.add_vms_set_aside(vm->name());
+  uint32_t waiting = 0;
+  uint32_t in_doubt = 0;
+  uint32_t arriving = 0;
   for (const auto& [name, vm] : host.hypervisor.vms()) {
+    const Standing standing = vm->metadata().standing;
+    if (vm->waiting_for_memory()) ++waiting;
+    if (is_quarantined(*vm)) {
+      description.add_vms_set_aside(name);
+    } else if (!vm->saved) {
+      if (standing == Standing::kInDoubt) ++in_doubt;
+      if (standing == Standing::kArriving) ++arriving;
+    }
     if (!vm->is<copy_state::Saved>())
       description.set_vm_pages(description.vm_pages() + vm->memory().pages());
   }
+  description.set_vms_waiting_for_memory(waiting);
+  description.set_vms_in_doubt(in_doubt);
+  description.set_vms_arriving(arriving + in_doubt);
+  description.set_vms(host.hypervisor.vms().size() - description.vms_arriving());
   description.set_pid(::getpid());
   return description;
 }
@@ -157,8 +159,17 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
       unborn.set_note("it is being created");
     }
   }
-  if (names.names().empty()) {
-    for (const auto& [name, vm] : host.hypervisor.vms()) add(name);
+  // A crowd takes turns with others at the lock. A list that is empty was so at one instant.
+  constexpr int kVmsInATurn = 64;
+  const auto& all = host.hypervisor.vms();
+  int turn_ends_at = kVmsInATurn;
+  for (auto next = names.names().empty() ? all.begin() : all.end(); next != all.end();) {
+    const std::string name = next++->first;
+    add(name);
+    if (list.vms_size() < turn_ends_at) continue;
+    turn_ends_at += kVmsInATurn;
+    host.lock.yield();
+    next = all.upper_bound(name);
   }
   if (names.names_size() == 1 && list.vms_size() == 1)
     *list.mutable_copy() = describe_copy(*host.hypervisor.find(names.names(0)));

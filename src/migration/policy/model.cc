@@ -51,7 +51,7 @@ double negligible_frames(const Situation& now) {
 }
 
 bool short_of_processors(const Situation& now) {
-  return now.link.busy_share < 0.5 && now.link.pages_per_s < kProcessorPagesPerS;
+  return now.link.busy_share < 0.25 && now.link.pages_per_s < kProcessorPagesPerS;
 }
 
 Loans loans(const Situation& now) {

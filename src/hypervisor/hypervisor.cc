@@ -143,9 +143,18 @@ uint64_t Hypervisor::table_entries() const {
   uint64_t entries = 0;
   for (const Reclaimable* const migration : reclaimables_) entries += migration->table_entries();
   for (const auto& [name, vm] : vms_) {
-    if (vm->metadata().standing != Standing::kArriving) entries += vm->memory().pages();
+    if (vm->metadata().standing != Standing::kArriving) entries += vm->memory().memory_pages();
   }
   return entries;
+}
+
+std::vector<Delivery> Hypervisor::deliveries_of(const TemplateIdentity& identity) const {
+  std::vector<Delivery> deliveries;
+  for (const Reclaimable* const migration : reclaimables_) {
+    if (const std::optional<Delivery> delivery = migration->delivery_of(identity))
+      deliveries.push_back(*delivery);
+  }
+  return deliveries;
 }
 
 uint64_t Hypervisor::idle_frames() const {

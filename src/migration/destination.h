@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "migration/delivery.h"
 #include "migration/importer.h"
 #include "migration/loan/borrower.h"
 #include "migration/loan/pulses.h"
@@ -21,6 +22,18 @@ namespace caravan {
 // to other migrations too.
 class Destination final : public Participant, public Reclaimable {
  public:
+  // Gives the guests their disks, which a migration then fills like their memory.
+  class Disks {
+   public:
+    virtual ~Disks() = default;
+    // Fails if the host has no room for them. It may release the lock.
+    virtual Status admit(const wire::Offer& offer) = 0;
+    // A guest does not boot until this has been done, in the background.
+    virtual void provide(const Group& group) = 0;
+    // Whether more of a base has come since the last call.
+    virtual bool take_progress() = 0;
+  };
+
   // What the registry says of the migration.
   struct Ticket {
     struct Guest {
@@ -37,6 +50,7 @@ class Destination final : public Participant, public Reclaimable {
     std::string refusal;        // Why this host takes no guests just now.
     uint64_t source_incarnation = 0;
     Duration resume_within{};
+    std::shared_ptr<Disks> disks;  // Null if the host keeps none.
   };
 
   Destination(Hypervisor& host, Ticket ticket, Wake wake);
@@ -82,6 +96,7 @@ class Destination final : public Participant, public Reclaimable {
   bool give_way() override;
   uint64_t idle_frames() const override;
   uint64_t table_entries() const override { return table_entries_; }
+  std::optional<Delivery> delivery_of(const TemplateIdentity& identity) const override;
 
   Status on_offer(const wire::Offer& offer);
   bool consider_offer();
@@ -116,12 +131,15 @@ class Destination final : public Participant, public Reclaimable {
 
   const Ticket ticket_;
   protocol::DestinationProtocol protocol_;
-  std::optional<Importer> importer_;       // From the offer on.
+  std::optional<Importer> importer_;      // From the offer on.
+  std::optional<Deliveries> deliveries_;  // Likewise.
+  std::string awaited_template_;
   std::atomic<Lander*> lander_ = nullptr;  // The importer's.
   // These two are there from the admission on, and so for every order about a guest.
   std::optional<Borrower> borrower_;
   std::optional<Pulses> pulses_;
   Instant offered_at_{};
+  Status disks_fit_;
   Instant leased_since_{};  // Without a break, and since the last leave.
   uint64_t table_entries_ = 0;
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.

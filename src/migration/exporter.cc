@@ -111,11 +111,14 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
                       .round_trip = source_.round_trip()},
                      now);
   const bool sending = in<SendingMaps, Copying>() && !paused_ && sender_.frames_left() > 0;
-  if (sending || in<Probing>()) {
-    const uint64_t spared =
-        std::min(heartbeat.bytes_spared(), sender_.packer().differ().bytes_spared());
-    gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()) + spared,
-                     source_.round_trip(), now);
+  const uint64_t delivered =
+      std::min(heartbeat.bytes_received(), source_.bytes_sent()) +
+      std::min(heartbeat.bytes_spared(), sender_.packer().differ().bytes_spared());
+  const bool had_work = !std::exchange(has_run_dry_, ran_dry_);
+  if ((sending && had_work) || in<Probing>()) {
+    gauge_.delivered(delivered, source_.round_trip(), now);
+  } else {
+    gauge_.pass_over(delivered, now);
   }
   if (!sending || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();
   policy::GrowthWatch::Progress progress{sender_.frames_left(), gauge_.pages_per_s()};
@@ -136,8 +139,11 @@ void Exporter::fill(wire::Heartbeat& heartbeat) {
                             policy::loans(situation_) != policy::Loans::kNone &&
                             !situation_.at(policy::Place::kHome).empty();
   if (!more_to_lend) return;
-  heartbeat.set_padding_pages(return_gauge_.probe(writes_per_s(situation_.guests.all()),
-                                                  gauge_.pages_per_s(), source_.now()));
+  // However slow the way there has seemed, a way back that seems starved is tried again.
+  const double worth_having =
+      std::max(gauge_.pages_per_s(), 2 * policy::least_way_back(situation_));
+  heartbeat.set_padding_pages(
+      return_gauge_.probe(writes_per_s(situation_.guests.all()), worth_having, source_.now()));
 }
 
 void Exporter::resume(const wire::Resumed& resumed) {
@@ -319,6 +325,7 @@ void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
 bool Exporter::pack_queued(Message& message) {
   const std::shared_ptr<Selection> selection = sender_.packer().take();
   ran_dry_ = !selection;
+  has_run_dry_ |= ran_dry_;
   if (!selection) return false;
   bool clean = false;
   source_.host().environment().concurrently(

@@ -153,6 +153,7 @@ class Exporter {
   std::optional<policy::GrowthWatch> growth_;  // Once admitted.
   bool head_start_due_ = false;                // The bulk lane waits for it.
   bool ran_dry_ = true;                        // It had nothing to send when it was last asked.
+  bool has_run_dry_ = true;                    // Since the last heartbeat.
 
   bool paused_ = false;
   bool waiting_ = false;

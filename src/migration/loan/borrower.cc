@@ -186,7 +186,8 @@ bool Borrower::pack_padding(Message& message) {
 }
 
 bool Borrower::pack_checkpoints(Message& message) {
-  const double credit_pages = credit_.pages();
+  // A long line waits less for a few large messages than for many small ones, at any rate.
+  const double credit_pages = std::max(credit_.pages(), 2.0 * static_cast<double>(line_.size()));
   poll();
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;

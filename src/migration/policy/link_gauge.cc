@@ -13,7 +13,17 @@ double assumed_pages_per_s(uint64_t bandwidth_bits_per_s) {
 
 Duration probe_time(Duration round_trip) { return kProbeTime + kRampRoundTrips * round_trip; }
 
+void LinkGauge::pass_over(uint64_t bytes, Instant now) {
+  const auto [bytes_before, then] = last_heard_.value_or(std::pair(bytes, now));
+  last_heard_ = {std::max(bytes, bytes_before), now};
+  bytes_passed_over_ += last_heard_->first - bytes_before;
+  time_passed_over_ += now - then;
+}
+
 void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
+  last_heard_ = {bytes, now};
+  bytes -= std::min(bytes, bytes_passed_over_);
+  now -= time_passed_over_;
   if (!loaded_since_) loaded_since_ = now;
   early_bytes_per_s_ = static_cast<double>(bytes - std::min(bytes, bytes_on_earlier_links_)) /
                        to_seconds(now - *loaded_since_ + kTickInterval + round_trip);

@@ -26,8 +26,10 @@ class LinkGauge {
   explicit LinkGauge(uint64_t bandwidth_bits_per_s) : bandwidth_bits_per_s_(bandwidth_bits_per_s) {}
 
   // The destination has had this much in all. Only a link that has work to do says how fast it is,
-  // so call this only while it has.
+  // so call the second instead if it has run out of that since the last call. Or else the end of
+  // a copy would look like a slow link, and all that goes by the rate would shrink with it.
   void delivered(uint64_t bytes, Duration round_trip, Instant now);
+  void pass_over(uint64_t bytes, Instant now);
   // On every tick in which it had work to do: whether any of that was waiting for the link. If not,
   // the link was waiting for this host.
   void note_use(bool busy);
@@ -52,6 +54,10 @@ class LinkGauge {
   void look_for_surge(Duration round_trip, Instant now);
 
   uint64_t bandwidth_bits_per_s_;
+  std::optional<std::pair<uint64_t, Instant>> last_heard_;
+  // All that follows is without these.
+  uint64_t bytes_passed_over_ = 0;
+  Duration time_passed_over_{};
   std::optional<Instant> loaded_since_;
   uint64_t bytes_delivered_ = 0;
   uint64_t bytes_on_earlier_links_ = 0;

@@ -64,6 +64,22 @@ TEST(LinkGauge, TakesNoSlowHostForASlowLink) {
   }
 }
 
+TEST(LinkGauge, KeepsItsRateWhileThereIsLittleToSend) {
+  LinkGauge gauge(/*bandwidth_bits_per_s=*/0);
+  uint64_t pages = 0;
+  for (int tick = 0; tick < 600; ++tick) {
+    const Instant now(1s + tick * 10ms);
+    if (tick / 100 % 2 == 0) {
+      gauge.delivered(kPageBytes * (pages += 100), 1ms, now);
+    } else {
+      gauge.pass_over(kPageBytes * ++pages, now);
+    }
+    if (tick > 50) {
+      ASSERT_NEAR(gauge.pages_per_s(), 10'000, 1) << tick;
+    }
+  }
+}
+
 TEST(LinkGauge, TakesNoBurstOnASlowLinkForAChange) {
   LinkGauge gauge(/*bandwidth_bits_per_s=*/0);
   for (int tick = 0; tick < 20'000; ++tick) {

@@ -54,17 +54,20 @@ bool short_of_processors(const Situation& now) {
   return now.link.busy_share < 0.25 && now.link.pages_per_s < kProcessorPagesPerS;
 }
 
+double least_way_back(const Situation& now) {
+  constexpr double kRepliesPerS = 4;
+  double pages_per_s = 0;
+  for (const GuestFigures& guest : now.guests)
+    pages_per_s += std::min(guest.writes_per_s, kRepliesPerS);
+  return pages_per_s;
+}
+
 Loans loans(const Situation& now) {
-  // Replies need a page for each guest that writes at least this often.
-  constexpr Duration kStarvedTime = 250ms;
   // On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
   constexpr double kLeastReturnPagesPerS = 300;
   if (now.staging == Staging::kNone || now.round_trip > kLongestPathForLoans) return Loans::kNone;
   if (now.back.measured) {
-    double needed = 0;
-    for (const GuestFigures& guest : now.guests)
-      needed += std::min(guest.writes_per_s, 1 / to_seconds(kStarvedTime));
-    if (now.back.pages_per_s < needed) return Loans::kStarved;
+    if (now.back.pages_per_s < least_way_back(now)) return Loans::kStarved;
     if (now.back.pages_per_s < kLeastReturnPagesPerS) return Loans::kBrief;
   }
   return now.staging == Staging::kAmple ? Loans::kLong : Loans::kBrief;
@@ -107,9 +110,11 @@ Guests lendable(const Situation& now, const Guests& guests) {
 }
 
 Guests excess(const Situation& now) {
-  if (share_left(now, now.at(Place::kHome)) <= kNegligibleShare) return {};
+  const Loans allowed = loans(now);
+  if (allowed != Loans::kStarved && share_left(now, now.at(Place::kHome)) <= kNegligibleShare)
+    return {};
   Guests lent = now.at(Place::kAway);
-  if (loans(now) < Loans::kLong) return lent;
+  if (allowed < Loans::kLong) return lent;
   double load = writes_of(now, lent);
   if (load * (1 - kBudgetIfOutrun.to_way_back) <= capacity(now)) return {};  // A recall costs too.
   sort_lightest_first(now, lent);

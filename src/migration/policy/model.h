@@ -60,6 +60,9 @@ double negligible_frames(const Situation& now);
 // and to slow the guests makes the copy faster as well as shorter.
 bool short_of_processors(const Situation& now);
 
+// The pages a second that replies need: one for each guest that writes, a few times a second.
+double least_way_back(const Situation& now);
+
 // What the hosts and the way back allow, from the worst to the best.
 enum class Loans {
   kNone,     // There are no frames for checkpoints, or no lease covers the path.
@@ -84,7 +87,8 @@ double urgency(const Situation& now, GuestIndex guest);
 // As many of these guests as the way back has room for, the lightest first.
 Guests lendable(const Situation& now, const Guests& guests);
 
-// The lent guests that it has no room for, the heaviest first. Near the end there are none.
+// The lent guests that it has no room for, the heaviest first. Near the end there are none,
+// unless it is so starved that the end has to wait.
 Guests excess(const Situation& now);
 
 // Whether the guests would keep the work that they are promised, if this wave joined those on loan

@@ -207,7 +207,9 @@ bool WavePlanner::must_converge(const Situation& now) const {
          !affordable(now, wave_.guests());
 }
 
-// The commit needs every guest away at once, so nobody leaves for it before that can work.
+// The commit needs every guest away at once, so nobody leaves for it before that can work. Once
+// they are leaving, only a loan that fails stops them: a crowd's handovers keep the hosts so busy
+// that the way back seems starved, and it would seem so for as long as half of them waited on loan.
 bool WavePlanner::holds_back(const Situation& now) const {
   if (!now.may_hand_over || (!lends_ && !can_stop(now))) return true;
   if (!last_wave_) return false;
@@ -215,7 +217,7 @@ bool WavePlanner::holds_back(const Situation& now) const {
     return guest.rests || guest.place == Place::kReturning;
   };
   return std::ranges::any_of(now.guests, unfit) ||
-         (loans(now) == Loans::kStarved && ladder_.step() < Step::kStop);
+         (ready_.empty() && loans(now) == Loans::kStarved && ladder_.step() < Step::kStop);
 }
 
 // Those that stand still together are all that have no loan, or else the one whose turn it is.

@@ -333,6 +333,24 @@ TEST(WavePlanner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver)
   EXPECT_FALSE(planner.lends(now));
 }
 
+TEST(WavePlanner, GoesOnHandingACrowdOverThoughThatMakesTheWayBackSeemStarved) {
+  Situation now = crowd(writing(5, 0), 100'000);
+  WavePlanner planner = planner_for(Options::PRECOPY);
+  size_t away = plan(planner, now).size();
+  now.back = {100};
+  for (int tick = 0; tick < 20; ++tick) away += plan(planner, now).size();
+  EXPECT_EQ(away, 1000U);
+}
+
+TEST(WavePlanner, LeavesNobodyOnLoanWhileTheLastWaveWaitsForAStarvedWayBack) {
+  Situation now = situation({lent(500), writing(500, 0)});
+  WavePlanner planner = planner_for(Options::RELAY);
+  now.back = {1};
+  for (int review = 0; review < kReviewsBeforeRecall; ++review)
+    EXPECT_EQ(plan(planner, now), Guests{});
+  EXPECT_EQ(planner.review(now), guests({0}));
+}
+
 TEST(WavePlanner, IsNotMadeToWaitAfreshByAWayBackThatClearsForAMoment) {
   Situation now = situation({writing(500)});
   WavePlanner planner = planner_for(Options::RELAY);

@@ -186,6 +186,29 @@ TEST(QuietGuests, DoNotWaitForAWayBackThatIsIdle) {
   EXPECT_LE(judged(drain).over_floor, 1.1);
 }
 
+// With nothing left to send, the link once seemed too slow for the way back to be worth a probe.
+TEST(QuietGuests, CommitSoonAfterAStarvedWayBackHasCleared) {
+  constexpr const char* kScenario = R"(
+    template = [{name = "app", size = "1MiB", on_destination = true}]
+    [[guests]]
+    name = "app"
+    count = 40
+    template = "app"
+    writes_per_s = 1
+    reads_per_s = 1
+    cow_fraction = 0.01
+  )";
+  for (const double back_mbit : {0.2, 0.5}) {
+    Drain drain{.scenario = parse_scenario(kScenario, {}).value(),
+                .weather = {.round_trip = 2ms, .changes = {{6s, {1000, back_mbit}}, {16s, {}}}},
+                .clients = {5s}};
+    drain.options.set_bandwidth_bits_per_s(16'000'000);
+    const Figures figures = measure(drain).value();
+    EXPECT_EQ(figures.state, api::Migration::COMMITTED);
+    EXPECT_LE(figures.seconds, 22) << figures.to_string();
+  }
+}
+
 TEST(ALateSetback, IsMadeUpForThoughThatTakesMinutes) {
   constexpr const char* kScenario = R"(
     template = [{name = "base", size = "32MiB", on_destination = true}]

@@ -193,6 +193,18 @@ TEST(WavePlanner, KeepsGuestsAtHomeAndSlowsThemOnlyIfTheCopyLacksAProcessor) {
   }
 }
 
+TEST(WavePlanner, GivesLoansUpAtTheirFirstFailureOnlyIfTheCopyLacksAProcessor) {
+  for (const auto& [busy_share, lends] : {std::pair(1.0, true), {0.05, false}}) {
+    Situation now = situation({writing(500, 0)});
+    now.link.busy_share = busy_share;
+    WavePlanner planner = planner_for(Options::PRECOPY);
+    ASSERT_EQ(plan(planner, now), guests({0}));
+    now.guests.front() = {.rests = true};
+    plan(planner, now);
+    EXPECT_EQ(planner.lends(now), lends) << busy_share;
+  }
+}
+
 TEST(WavePlanner, TakesAMessagesPagesInOrderAsTheFirstOfACrowdRunOut) {
   Situation now = crowd(writing(1, 10), 10'000);
   WavePlanner planner = planner_for(Options::PRECOPY);

@@ -186,8 +186,7 @@ bool Borrower::pack_padding(Message& message) {
 }
 
 bool Borrower::pack_checkpoints(Message& message) {
-  // A long line waits less for a few large messages than for many small ones, at any rate.
-  const double credit_pages = std::max(credit_.pages(), 2.0 * static_cast<double>(line_.size()));
+  const double credit_pages = credit_.pages();
   poll();
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;

@@ -18,9 +18,12 @@ void Ladder::review(const Situation& now, Troubles troubles) {
   }
   const Step before = step_;
   if (troubles.diverges && step_ < Step::kFetch) step_ = Step{raw(step_) + 1};
-  // Another loan would want the same processors, and fail too.
-  if (troubles.loan_failed)
-    step_ = std::max(step_, short_of_processors(now) ? Step::kStop : Step::kSlow);
+  if (troubles.loan_failed) {
+    // Other loans would want the same processors, or take longer to make than any stop.
+    const bool in_vain =
+        short_of_processors(now) || std::ssize(now.guests) * kGuestTime > kLongestStop;
+    step_ = std::max(step_, in_vain ? Step::kStop : Step::kSlow);
+  }
   if (now.stuck_for > kStuckUntilSlowed) step_ = std::max(step_, Step::kSlower);
   if (now.stuck_for > kStuckUntilStopped) step_ = Step::kStop;
   if (step_ != before) rate_at_step_ = std::min(rate, had_stepped ? rate_at_step_ : rate);

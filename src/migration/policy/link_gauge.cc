@@ -53,7 +53,7 @@ void LinkGauge::look_for_surge(Duration round_trip, Instant now) {
 }
 
 // Ticks are counted and not timed, so that a host which has stood still once is not called slow.
-// But those of a starved host are few, so the share falls by a tenth with each.
+// But those of a busy host are few, so the share falls by a tenth with each.
 void LinkGauge::note_use(bool busy) {
   constexpr double kLeastShare = 0.001;
   busy_share_ = std::max(0.9 * busy_share_ + (busy ? 0.1 : 0), kLeastShare);

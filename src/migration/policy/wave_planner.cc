@@ -172,12 +172,14 @@ Guests WavePlanner::due(const Situation& now) {
   }
 
   // A guest is better off at home than waiting its turn for the link, or for the hosts.
+  // Without a loan all stand still from the first on, so they go as fast as leases allow: thousands
+  // at once would hold the host's lock until those had run out.
+  const size_t most = lends_ ? kMostHandoversInATick : 16 * kMostHandoversInATick;
   Guests due;
   double ahead = frames_of(now, lacking_);
   for (const GuestIndex guest : ready_) {
-    const bool would_wait = (!at_once && ahead > negligible_frames(now)) ||
-                            handovers_ + due.size() >= kMostHandoversInATick;
-    if (now.guests[guest].rests || (lends_ && would_wait)) break;
+    const bool would_wait = lends_ && !at_once && ahead > negligible_frames(now);
+    if (now.guests[guest].rests || would_wait || handovers_ + due.size() >= most) break;
     ahead += now.guests[guest].backlog;
     due.push_back(guest);
   }
@@ -287,6 +289,8 @@ std::string WavePlanner::strategy(const Situation& now) const {
     return load + ": they stay at home while the way back carries next to nothing";
   if (now.staging == Staging::kDwindling)
     return load + ": the source is short of frames, so they are lent only for the commit";
+  if (mode_ == Options::PRECOPY && short_of_processors(now))
+    return load + ": the source is short of processors, so they are lent only for the commit";
   if (mode_ == Options::RELAY) {
     return load + (last_wave_ ? ": the busiest are lent last and briefly, after their cold pages"
                               : ": they are lent in waves, so that little is sent twice");

@@ -205,6 +205,19 @@ TEST(WavePlanner, GivesLoansUpAtTheirFirstFailureOnlyIfTheCopyLacksAProcessor) {
   }
 }
 
+TEST(WavePlanner, StopsThousandsInAFewTicksOnceALoanHasFailed) {
+  Situation now = crowd(writing(1, 0), 100'000);
+  now.guests.resize(4000, now.guests.front());
+  WavePlanner planner = planner_for(Options::PRECOPY);
+  ASSERT_EQ(plan(planner, now).size(), kMostHandoversInATick);
+  now.guests.front() = {.rests = true};
+  EXPECT_EQ(plan(planner, now), Guests{});
+  EXPECT_FALSE(planner.lends(now));
+  now.guests.front().rests = false;
+  for (const size_t leaving : {1024, 1024, 1024, 865})
+    EXPECT_EQ(plan(planner, now).size(), leaving);
+}
+
 TEST(WavePlanner, TakesAMessagesPagesInOrderAsTheFirstOfACrowdRunOut) {
   Situation now = crowd(writing(1, 10), 10'000);
   WavePlanner planner = planner_for(Options::PRECOPY);

@@ -32,7 +32,9 @@ We have no trace of them, so this is a likely cause and not a proven one. They h
 | A path with packets of 60,000 bytes that stalls, with and without loss, 9 runs | The same. We had suspected the window limiter and the restarts of BBR. |
 | The way back falls below 1 Mbit/s late in the copy, and is clear again at 16 s, in the simulator | **Three of five committed only after 39 to 41 s.** |
 
-In the last, the way back was measured as starved, and the last wave waited for it. With nothing left to send, the link seemed slower still, so the way back was not worth a probe. Only the ladder's last step ended that, 30 s after the last progress.
+In the last, the way back was measured as starved, and the last wave waited for it. Our first guess was that the link, with nothing left to send, seemed too slow for the way back to be worth a probe. To mend that alone still took 39.9 s.
+A slow way back is also averaged over 2 s, and a probe lasts 0.1 s, so no probe could show more than a twentieth of what it had offered. Such a probe is now measured by itself, and two of those three commit at 16.3 and 16.4 s; the third was not run again.
+Before, only the ladder's last step ended the wait, 30 s after the last progress.
 Each new low of the backlog puts that step and P10 off, which would explain minutes. `QuietGuests.CommitSoonAfterAStarvedWayBackHasCleared` has the case.
 
 ## Figures

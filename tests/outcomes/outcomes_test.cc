@@ -186,7 +186,7 @@ TEST(QuietGuests, DoNotWaitForAWayBackThatIsIdle) {
   EXPECT_LE(judged(drain).over_floor, 1.1);
 }
 
-// With nothing left to send, the link once seemed too slow for the way back to be worth a probe.
+// Probes are at most 15 s apart. Without one that shows the change, the ladder ends this at 39 s.
 TEST(QuietGuests, CommitSoonAfterAStarvedWayBackHasCleared) {
   constexpr const char* kScenario = R"(
     template = [{name = "app", size = "1MiB", on_destination = true}]
@@ -205,7 +205,7 @@ TEST(QuietGuests, CommitSoonAfterAStarvedWayBackHasCleared) {
     drain.options.set_bandwidth_bits_per_s(16'000'000);
     const Figures figures = measure(drain).value();
     EXPECT_EQ(figures.state, api::Migration::COMMITTED);
-    EXPECT_LE(figures.seconds, 22) << figures.to_string();
+    EXPECT_LE(figures.seconds, 16 + 15) << figures.to_string();
   }
 }
 

@@ -12,6 +12,12 @@ namespace {
 
 double pages_in(uint64_t bytes) { return static_cast<double>(bytes) / kPageBytes; }
 
+// The window of a slow way back is so long that a whole probe would hardly show in it, however fast
+// it had become. So a probe that has it to itself is measured by itself.
+bool probe_stands_alone(double pages_per_s, Duration probe_time, double lent_writes_per_s) {
+  return lent_writes_per_s == 0 && pages_per_s * to_seconds(2 * probe_time) < kWindowPages;
+}
+
 }  // namespace
 
 void ReturnGauge::Ratio::fade(Duration time, Duration window) {
@@ -44,7 +50,8 @@ void ReturnGauge::hear(const Sample& sample, Instant now) {
   if (const auto capacity = measure(full_arrivals_, sample.backlogged && !ramping)) {
     pages_per_s_ = *capacity;
     has_been_full_ = true;
-  } else {
+  } else if (!has_been_full_ || !probing(now) ||
+             !probe_stands_alone(pages_per_s_, probe_time(), sample.lent_writes_per_s)) {
     pages_per_s_ = std::max(pages_per_s_, at_least.value_or(0));
   }
 
@@ -66,6 +73,8 @@ uint32_t ReturnGauge::probe(double writes_per_s, double there_pages_per_s, Insta
     backoff_ = std::min(news ? 2 : 2 * backoff_, kProbeTimesBetweenProbes);
     before_probe_ = pages_per_s_;
     probed_at_ = now;
+    if (has_been_full_ && probe_stands_alone(pages_per_s_, probe_time(), last_.lent_writes_per_s))
+      arrivals_ = {};
   }
   if (!probing(now)) return 0;
   const double wanted = std::min(writes_per_s, std::max(there_pages_per_s, pages_per_s_));

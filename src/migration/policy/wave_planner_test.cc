@@ -169,6 +169,65 @@ TEST(WavePlanner, KeepsACrowdAtHomeOnceTheLinkProvesFasterThanItsLoansWouldAllow
   EXPECT_FALSE(loans_drag(now, 900'000));
 }
 
+TEST(WavePlanner, KeepsGuestsAtHomeAndSlowsThemOnlyIfTheCopyLacksAProcessor) {
+  const struct {
+    const char* what;
+    LinkFigures link;
+    bool starved;
+  } kCases[] = {
+      {"a slow link", {10'000, 1}, false},
+      {"a slow host", {10'000, 0.05}, true},
+      {"a link that is faster than a sound host", {500'000, 0.05}, false},
+  };
+  for (const auto& [what, link, starved] : kCases) {
+    Situation now = situation({writing(9000, 900'000), writing(9000, 900'000)});
+    now.link = link;
+    WavePlanner planner = planner_for(Options::AUTO);
+    for (int review = 0; review < 10; ++review) {  // Cold pages go, and as many are written.
+      EXPECT_EQ(plan(planner, now), Guests{}) << what;
+      now.watched += 300ms;
+      now.pages_sent += 3000;
+    }
+    EXPECT_EQ(planner.mode(), starved ? Options::PRECOPY : Options::RELAY) << what;
+    EXPECT_EQ(planner.ration(now), starved ? std::optional(1000.0) : std::nullopt) << what;
+  }
+}
+
+TEST(WavePlanner, GivesLoansUpAtTheirFirstFailureOnlyIfTheCopyLacksAProcessor) {
+  for (const auto& [busy_share, lends] : {std::pair(1.0, true), {0.05, false}}) {
+    Situation now = situation({writing(500, 0)});
+    now.link.busy_share = busy_share;
+    WavePlanner planner = planner_for(Options::PRECOPY);
+    ASSERT_EQ(plan(planner, now), guests({0}));
+    now.guests.front() = {.rests = true};
+    plan(planner, now);
+    EXPECT_EQ(planner.lends(now), lends) << busy_share;
+  }
+}
+
+TEST(WavePlanner, StopsThousandsInAFewTicksOnceALoanHasFailed) {
+  Situation now = crowd(writing(1, 0), 100'000);
+  now.guests.resize(4000, now.guests.front());
+  WavePlanner planner = planner_for(Options::PRECOPY);
+  ASSERT_EQ(plan(planner, now).size(), kMostHandoversInATick);
+  now.guests.front() = {.rests = true};
+  EXPECT_EQ(plan(planner, now), Guests{});
+  EXPECT_FALSE(planner.lends(now));
+  now.guests.front().rests = false;
+  for (const size_t leaving : {1024, 1024, 1024, 865})
+    EXPECT_EQ(plan(planner, now).size(), leaving);
+}
+
+TEST(WavePlanner, TakesAMessagesPagesInOrderAsTheFirstOfACrowdRunOut) {
+  Situation now = crowd(writing(1, 10), 10'000);
+  WavePlanner planner = planner_for(Options::PRECOPY);
+  plan(planner, now);
+  const auto pages = [](uint32_t guest, int heat) { return PrivatePages{GuestIndex{guest}, heat}; };
+  for (uint32_t guest = 0; guest < 998; ++guest) now.guests[GuestIndex{guest}].by_heat = {0, 1};
+  EXPECT_EQ(planner.next_pages(now, 20), (PageSources{pages(998, 0), pages(999, 0)}));
+  EXPECT_EQ(planner.next_pages(now, 21), (PageSources{pages(998, 0), pages(999, 0), pages(0, 1)}));
+}
+
 TEST(WavePlanner, RecallsACrowdOnlyAfterAsLongAsItTakesToLendIt) {
   Situation now = crowd(lent(10), 100'000);
   now.guests.front() = {.backlog = 25'000, .by_heat = {25'000}};
@@ -297,6 +356,24 @@ TEST(WavePlanner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver)
   now.stuck_for = 31s;
   EXPECT_EQ(plan(planner, now), guests({0}));
   EXPECT_FALSE(planner.lends(now));
+}
+
+TEST(WavePlanner, GoesOnHandingACrowdOverThoughThatMakesTheWayBackSeemStarved) {
+  Situation now = crowd(writing(5, 0), 100'000);
+  WavePlanner planner = planner_for(Options::PRECOPY);
+  size_t away = plan(planner, now).size();
+  now.back = {100};
+  for (int tick = 0; tick < 20; ++tick) away += plan(planner, now).size();
+  EXPECT_EQ(away, 1000U);
+}
+
+TEST(WavePlanner, LeavesNobodyOnLoanWhileTheLastWaveWaitsForAStarvedWayBack) {
+  Situation now = situation({lent(500), writing(500, 0)});
+  WavePlanner planner = planner_for(Options::RELAY);
+  now.back = {1};
+  for (int review = 0; review < kReviewsBeforeRecall; ++review)
+    EXPECT_EQ(plan(planner, now), Guests{});
+  EXPECT_EQ(planner.review(now), guests({0}));
 }
 
 TEST(WavePlanner, IsNotMadeToWaitAfreshByAWayBackThatClearsForAMoment) {

@@ -123,6 +123,7 @@ class HeapGuest final : public GuestInstance,
   size_t waiting_bytes() const override { return 0; }
   Excerpt requests(uint64_t, size_t) const override { return {}; }
   std::optional<Instant> waiting_since() const override { return std::nullopt; }
+  bool is_ready_to_move(Instant) override { return true; }
   Status take_last_replies(const Excerpt&) override { return ok(); }
   void borrow(const Excerpt& replies) override { replies_ = replies.offset; }
   Status take_requests(const Excerpt&) override { return ok(); }

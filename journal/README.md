@@ -99,6 +99,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [qemu-isolation.md](qemu-isolation.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, and what users met |
 | [frames-as-requests.md](frames-as-requests.md) | How a QEMU guest is lent through the clients' queue |
 | [held-qemu.md](held-qemu.md) | How a guest that stands still outlives its QEMU |
+| [disks-again.md](disks-again.md) | How disks are saved, what an old or replaced folder does to them, and a first run beside stock QEMU |
 | [deadline.md](deadline.md) | The first design of a drain with a deadline |
 | [roll-without-a-spare.md](roll-without-a-spare.md) | The first design for rolling a full site |
 | [planner.md](planner.md), [own-queue.md](own-queue.md) | A planner that a crowd does not break, and the drain's own queue |

@@ -70,8 +70,9 @@ The first 15 tests that CI runs passed 20 times of 20, six at a time, on 32 core
 
 ## What is still to do
 
-- Cloud images, disks, and `vm stop`, `start` and `reboot`. Their code is in the parent of 51e53c37. There a move aborted if a disk's base took over 10 s to arrive, because the keeper got its folder only after the base.
+Disks have come back since ([disks-again.md](disks-again.md)), and a guest now outlives its QEMU on the source ([held-qemu.md](held-qemu.md)).
+
 - A destination whose free frames are scattered can refuse a guest that fits, for want of mappings. `transfer/layout.h` needs whole free blocks, and a span for each template would not.
-- Nothing has run under KVM since the port. `tests/kvm` is in the same commit as the disks.
+  Such spans need an arena that is larger than the cap. Then free frames that still have memory behind them must be given back as a span fills, or the arena's real size passes the cap.
+  That changes the free list, the cap of an adopted arena and `--store-file`, and was not begun.
 - A plan learns that a host cannot run a guest only from that host's refusal, so a roll's dry run does not foresee it.
-- Time and clients' waits have not been measured beside stock QEMU again.

@@ -168,6 +168,7 @@ void Saves::keep_saved(std::optional<Duration> after) {
 }
 
 bool Saves::is_safe(const Vm& vm) const {
+  if (vm.powered_off() && vm.is_idle_resident()) return true;
   return vm.is<copy_state::Saved>() && vm.activity != Activity::kSaving &&
          vm.activity != Activity::kResuming && host_.lock.now() < resume_at_;
 }

@@ -1,11 +1,13 @@
 """Hosts that join with tokens, and certificates that the members renew."""
 
+import re
 import shutil
 import time
+import tomllib
 
 import grpc
 import pytest
-from harness import BAD_INPUT, FAILED, Cli, Members, Writers
+from harness import BAD_INPUT, FAILED, ROOT, Cli, Members, Writers
 from harness import apply_herd, free_address, output_of, wait_until
 from harness.certificates import DAY_S, age
 from harness.intruder import api_channel, etcdctl
@@ -89,6 +91,20 @@ def test_a_host_that_has_never_started_can_be_revoked_and_its_file_keeps_its_mod
     assert settings.stat().st_mode & 0o777 == 0o640 and "oslo" in settings.read_text()
     cluster.cli("certs", "revoke", "--host", "a")
     join(cluster, token, "a", expect=FAILED)
+
+
+@pytest.mark.parametrize(
+    "before", ["", "[label]", (ROOT / "packaging/agent.toml").read_text()], ids=len
+)
+def test_labels_are_added_to_any_file_once(cluster, before):
+    add_signer(cluster)
+    settings = cluster.directory / "agent.toml"
+    settings.write_text(re.sub(r"(?m)^certs = .*", "", before))
+    labels = ("--label", "site=oslo", "--label", "power.feed=b")
+    token = make_token(cluster)
+    for _ in range(2):
+        Cli()("join", token, "--config", settings, "--name", "a", "--memory", "1GiB", *labels)
+        assert tomllib.loads(settings.read_text())["label"] == {"site": "oslo", "power.feed": "b"}
 
 
 def test_a_token_holds_only_for_its_own_fleet_as_that_was(cluster, tmp_path):

@@ -67,6 +67,18 @@ def make_a_vm(machine, name):
     return lambda: machine.run(f"{client} GETRANGE 0 0 3").stdout == "kept\n"
 
 
+def test_a_token_and_one_command_make_a_machine_a_host(machine):
+    machine(f"{INSTALL}; echo '{MEMBER}' >/root/member.toml")
+    machine("caravan certs issue /root/certs --signer")
+    serve = "etcd serve --config /root/member.toml --certs /root/certs --data-dir /root/etcd"
+    machine(f"systemd-run /srv/caravan {serve}")
+    wait_until(lambda: machine.run(steps_for("Each operator")).returncode == 0, "the member")
+    machine("umask 077; caravan token create >/root/token")
+    machine("umask 077; caravan join /root/token --name a --memory 64MiB --label site=oslo")
+    wait_for_agent(machine)
+    assert machine.caravan("host show a")["labels"] == {"site": "oslo"}
+
+
 def test_vms_outlive_all_that_is_done_to_the_unit_and_the_package(machine):
     machine(f"{INSTALL}; echo '{MEMBER}' >/root/member.toml")
     serve = "etcd serve --config /root/member.toml --certs /root/certs --data-dir /root/etcd"

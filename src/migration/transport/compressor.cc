@@ -123,18 +123,29 @@ bool Decompressor::decompress_on(std::span<const std::byte> packed, std::span<st
 
 int Effort::level() const { return kLevels.at(step_); }
 
-void Effort::review(double most_processors, Instant now) {
+void Effort::review(double most_processors, uint64_t bytes_sent, Instant now) {
   constexpr Duration kChoiceInterval = 200ms;
+  constexpr Duration kLongestHold = 8s;
   constexpr double kMargin = 0.85;
+  constexpr double kLeastFullness = 0.94;  // Below that, a step has lost more than it has saved.
   const uint64_t spent_ns = spent_ns_;
   lately_.sample(spent_ns, now);
   chosen_at_ = std::min(chosen_at_, now);
   if (now - chosen_at_ < kChoiceInterval) return;
-  const double used = static_cast<double>(spent_ns - std::exchange(spent_ns_at_choice_, spent_ns)) /
-                      1e9 / to_seconds(now - std::exchange(chosen_at_, now));
-  if (step_ > 0 && (used == 0 || used > most_processors)) {
+  const double seconds = to_seconds(now - std::exchange(chosen_at_, now));
+  const auto rate_of = [&](uint64_t total, uint64_t& before) {
+    return static_cast<double>(total - std::exchange(before, total)) / seconds;
+  };
+  const double used = rate_of(spent_ns, spent_ns_at_choice_) / 1e9;
+  const double bytes_per_s = rate_of(bytes_sent, bytes_at_choice_);
+  const bool steady = bytes_per_s * kLeastFullness <= full_bytes_per_s_;
+  full_bytes_per_s_ = step_ == 0 ? bytes_per_s : std::max(full_bytes_per_s_, bytes_per_s);
+
+  if (step_ > 0 &&
+      (used == 0 || used > most_processors || bytes_per_s < kLeastFullness * full_bytes_per_s_)) {
     --step_;
-  } else if (step_ + 1 < kLevels.size() && used > 0 &&
+    holds_until_ = now + std::exchange(next_hold_, std::min(2 * next_hold_, kLongestHold));
+  } else if (step_ + 1 < kLevels.size() && used > 0 && steady && now >= holds_until_ &&
              used * kCostOfAStep < kMargin * most_processors) {
     ++step_;
   }

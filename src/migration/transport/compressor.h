@@ -58,15 +58,16 @@ class Decompressor {
 };
 
 // How hard the streams of a slow link compress. There bytes are all that counts, so they go as deep
-// as some processors' worth of time allows. That is time on the clock, so a busy host goes less
-// deep.
+// as some processors' worth of time allows, for as long as the link stays as full as it was at the
+// quickest level.
 class Effort {
  public:
   // These two are thread-safe.
   int level() const;
   void spend(Duration time) { spent_ns_ += time / 1ns; }  // On a payload that has shrunk.
 
-  void review(double most_processors, Instant now);  // Every few milliseconds.
+  // Every few milliseconds, with all that the link has sent.
+  void review(double most_processors, uint64_t bytes_sent, Instant now);
   double processors() const { return lately_.per_second() / 1e9; }
 
  private:
@@ -74,7 +75,11 @@ class Effort {
   std::atomic<uint64_t> spent_ns_ = 0;
   RateMeter lately_{20ms};
   uint64_t spent_ns_at_choice_ = 0;
+  uint64_t bytes_at_choice_ = 0;
   Instant chosen_at_ = kNever;
+  double full_bytes_per_s_ = 0;
+  Instant holds_until_{};  // It goes no deeper until then, after a level that was too deep.
+  Duration next_hold_ = 500ms;
 };
 
 }  // namespace caravan

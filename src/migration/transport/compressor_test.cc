@@ -67,22 +67,32 @@ TEST(Compressor, ADeeperLevelRefersToEarlierPayloadsWhateverComesBetween) {
   EXPECT_FALSE(Decompressor().decompress(packed.first(packed.size() - 1), payload).ok());
 }
 
-TEST(Effort, GoesAsDeepAsItsProcessorsAllowAndFollowsThem) {
+// The share of its time at each level, on a link that takes so many processors at level 1.
+std::map<int, double> levels_of(double at_level_1, double allowed, double to_be_had) {
+  const std::map<int, double> costs{{1, 1}, {3, 2.5}, {5, 6.5}, {9, 15}};
   Effort effort;
-  Instant now{};
-  const auto level_with = [&](double most_processors, double at_level_1) {
-    const std::map<int, double> costs{{1, 1}, {3, 2.5}, {5, 6.5}, {9, 15}};
-    for (const Instant end = now + 2s; now < end; now += 5ms) {
-      effort.spend(from_seconds(0.005 * at_level_1 * costs.at(effort.level())));
-      effort.review(most_processors, now);
-    }
-    return effort.level();
-  };
-  EXPECT_EQ(level_with(2, 1.4), 1);
-  EXPECT_EQ(level_with(5, 1.4), 3);
-  EXPECT_EQ(level_with(5, 0.14), 9);
-  EXPECT_EQ(level_with(5, 3), 1);
-  EXPECT_EQ(level_with(5, 0), 1);
+  std::map<int, double> shares;
+  uint64_t bytes = 0;
+  for (Instant now{}; now < Instant(1min); now += 5ms) {
+    const double needed = at_level_1 * costs.at(effort.level());
+    effort.spend(from_seconds(0.005 * std::min(needed, to_be_had)));
+    bytes += static_cast<uint64_t>(1e6 * (needed > to_be_had ? to_be_had / needed : 1));
+    effort.review(allowed, bytes, now);
+    shares[effort.level()] += to_seconds(5ms) / 60;
+  }
+  return shares;
+}
+
+TEST(Effort, GoesAsDeepAsItsProcessorsAllow) {
+  EXPECT_GT(levels_of(1.4, 2, 32)[1], 0.95);
+  EXPECT_GT(levels_of(1.4, 5, 32)[3], 0.95);
+  EXPECT_GT(levels_of(0.14, 5, 32)[9], 0.95);
+  EXPECT_GT(levels_of(0, 5, 32)[1], 0.95);
+}
+
+TEST(Effort, ButSeldomSoDeepThatTheLinkWaits) {
+  EXPECT_GT(levels_of(1.4, 10, 4)[3], 0.9);
+  EXPECT_GT(levels_of(1.4, 10, 1)[1], 0.9);
 }
 
 }  // namespace

@@ -265,7 +265,7 @@ void Link::choose_width(const Pump& first) {
   sending_bytes_per_s_ = sending_rate_.per_second();
   effort_.review(std::min(kShareForCompression * processors_,
                           kBusyShareOfStream * static_cast<double>(bulk_senders_)),
-                 now);
+                 bytes_sent_, now);
   const double for_processors = std::max(payload_rate_.per_second() / kStreamBytesPerS,
                                          effort_.processors() / kBusyShareOfStream);
   const double held_s =

@@ -24,6 +24,22 @@ TEST_F(Loan, APrivatePageThatHasBeenAuditedIsWrittenWithoutAFault) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 
+TEST_F(Loan, GetsNoLeaveWhileAReplyHasBegun) {
+  held = every(Kind::kDigests);
+  start(vms, Options::PRECOPY);
+  AWAIT(count(Kind::kDigests) == 1);
+  world.scheduler.sleep(50ms);
+  ControlBlock& control = copy(vms[0], source).control();
+  control.has_begun_replies = 1;
+  release();
+  world.scheduler.sleep(200ms);
+  EXPECT_EQ(count(Kind::kLeave), 0);
+  EXPECT_GT(control.begins_no_reply_until.load(), source.now());
+  control.has_begun_replies = 0;
+  EXPECT_TRUE(world.await([&] { return count(Kind::kLeave) == 1; }, 100ms));
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
 TEST_F(Loan, ADestinationInDoubtThatLosesOneStreamTellsTheSourceAtOnce) {
   options.set_resume_within_ms(0);
   start(vms, Options::PRECOPY);

@@ -37,6 +37,17 @@ class WithoutLoan : public Stage {
   const Names vms = make_guests(2, 0.5);
 };
 
+TEST_F(WithoutLoan, AGuestIsNotStoppedWhileAReplyHasBegun) {
+  ControlBlock& control = copy(vms[0], source).control();
+  control.has_begun_replies = 1;
+  start(vms, Options::POSTCOPY);
+  AWAIT(control.begins_no_reply_until.load() != Instant{});
+  world.scheduler.sleep(100ms);
+  EXPECT_TRUE(copy(vms[0], source).is(Standing::kResident));
+  control.has_begun_replies = 0;
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
 TEST_F(WithoutLoan, GuestsGoOnWithinASecondIfAStreamStalls) {
   start(vms, Options::POSTCOPY);
   ASSERT_NO_FATAL_FAILURE(await_handover());

@@ -102,6 +102,7 @@ bool Destination::work() {
     }
     deliveries_->begin(now());
     tell(Offered{});
+    if (ticket_.disks) disks_fit_ = ticket_.disks->admit(importer_->offer());
     pending_ = importer_->link();
   }
   return pending_ ? consider_offer() : importer_->work();
@@ -112,9 +113,11 @@ bool Destination::consider_offer() {
   wire::Accept accept = *std::exchange(pending_, std::nullopt);
   if (!is<Admitting>(protocol_.state().copy)) return true;
 
-  const Result<bool> reserved = ticket_.refusal.empty()
-                                    ? importer_->admit(*accept.mutable_capacity())
-                                    : error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+  const Result<bool> reserved = [&]() -> Result<bool> {
+    if (!ticket_.refusal.empty()) return error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+    RETURN_IF_ERROR(disks_fit_);
+    return importer_->admit(*accept.mutable_capacity());
+  }();
   if (reserved.ok() && !*reserved) {
     pending_ = std::move(accept);
     return false;
@@ -141,9 +144,13 @@ Status Destination::create_guests() {
   const wire::Offer& offer = importer_->offer();
   for (size_t i = 0; const wire::Offer::Guest& offered : offer.guests()) {
     const Ticket::Guest& known = ticket_.guests[i++];
-    const Result<std::shared_ptr<Vm>> vm =
-        host().create({known.name, known.id, known.epoch, offered.pages(), offered.boot(),
+    Result<std::shared_ptr<Vm>> vm =
+        host().create({known.name, known.id, known.epoch, memory_pages(offered), offered.boot(),
                        Standing::kArriving, &importer_->reservation()});
+    if (vm.ok() && (*vm)->memory().pages() != offered.pages()) {
+      host().destroy(**vm);
+      vm = protocol_error("VM {} has another disk than was offered", known.name);
+    }
     if (!vm.ok()) {
       for (const auto& made : group()) host().destroy(*made);
       return vm.status();
@@ -153,6 +160,7 @@ Status Destination::create_guests() {
     (*vm)->provenance().template_name = known.template_name;
     (*vm)->set_paused(offered.paused());
   }
+  if (ticket_.disks) ticket_.disks->provide(group());
   borrower_.emplace(*this, *importer_);
   pulses_.emplace(*this, protocol_, *importer_, *borrower_);
   tell(Admitted{});
@@ -192,6 +200,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   heartbeat.set_registry_away(registry_away_);
+  if (ticket_.disks && beats()) heartbeat.set_base_arriving(ticket_.disks->take_progress());
   if (!awaited_template_.empty()) heartbeat.set_awaited_template(awaited_template_);
   for (const GuestIndex guest : mortals()) {
     if (!at_end(protocol_.loan(guest)) && !group()[guest]->execution().ready())
@@ -216,6 +225,7 @@ void Destination::report_overdue() {
   const bool commit_is_late = now() - leased_since_ > lease() - kLeaseSlack;
   for (const GuestIndex guest : group().indexes()) {
     const destination_loan::State& loan = protocol_.loan(guest);
+    if (is<destination_loan::Arriving>(loan)) continue;
     if (destination_loan::stays(loan) && !commit_is_late) continue;
     // One that the source has recalled gets no more pages or receipts, and nobody waits for it.
     const auto* const borrowed = std::get_if<destination_loan::Borrowed>(&loan);

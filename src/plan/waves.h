@@ -15,13 +15,14 @@ namespace caravan {
 using Priorities = google::protobuf::Map<std::string, int64_t>;
 
 // For a group that does not fit as a whole: a leg for each host that can take some of it, with the
-// higher priorities served first.
+// higher priorities served first. If the `rest_is_safe` anyway, it parts no family, and leaves each
+// host room to grow.
 std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& priorities,
-                                 const SiteView& site);
+                                 const SiteView& site, bool rest_is_safe);
 
 // The same VMs to the same hosts. A wave has VMs of one priority, and the highest go first.
 std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,
-                                const Priorities& priorities);
+                                const api::DrainOrder& order, const GrowthRates& growth);
 
 // What is left to send of a wave. Its shared frames go first, and then one VM after another.
 struct WaveLoad {
@@ -30,6 +31,8 @@ struct WaveLoad {
   bool started = false;
   uint64_t shared_bytes = 0;
   std::vector<std::pair<std::string, uint64_t>> vms;
+  size_t moved = 0;    // Those are no longer among `vms`.
+  double seconds = 0;  // Since it started.
 };
 // Of one that has been admitted.
 WaveLoad load_of(const api::Migration& wave);
@@ -39,7 +42,6 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
 
 // Those that will have committed within `time`, with some slack.
 // A VM grows while it waits for its turn, by so many bytes a second.
-VmNames in_time(const std::vector<WaveLoad>& waves, Duration time,
-                const std::map<std::string, double>& growth = {});
+VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthRates& growth = {});
 
 }  // namespace caravan

@@ -130,6 +130,66 @@ def test_an_unattended_host_resumes_its_vms_before_its_uplink_is_back(cluster):
     writers.assert_nothing_lost()
 
 
+@pytest.mark.parametrize("obstacle", [None, "a rule", "no member"])
+def test_a_shutdown_that_has_time_moves_what_fits_and_saves_the_rest(cluster, obstacle):
+    a = cluster.add_host("a", flags=("--shutdown-deadline", "10m"))
+    cluster.add_host("b", memory="48MiB")  # About half of the VMs fit there.
+    names = apply_herd(cluster, size="16MiB", private_fraction=0.5, writes_per_s=0)
+    if obstacle == "a rule":
+        cluster.cli("vm", "label", "web-0", "role=till")
+        cluster.cli("rule", "create", "tills", "--stay", "role=till")
+    with Writers(cluster, names) as writers:
+        if obstacle == "no member":
+            cluster.etcd.kill()
+        shut_down(a)
+        if obstacle == "no member":
+            cluster.etcd.start()
+        a.start()
+        wait_for(cluster, *((host, "running") for host in ("a" if obstacle else "ab")))
+        writers.wait_for_answers()
+    writers.assert_nothing_lost()
+    assert a.show()["state"] == "ready"
+
+
+def test_an_old_save_does_not_resume_while_the_host_that_has_its_vms_is_awaited(cluster, herd):
+    a, b = cluster.hosts["a"], cluster.hosts["b"]
+    shut_down(a)
+    old_disk, old_registry = (
+        shutil.copytree(a.state_dir, cluster.directory / "old"),
+        cluster.snapshot(),
+    )
+    a.start()
+    wait_for(cluster, ("a", "running"))
+    cluster.cli("drain", "a", "--to", "b")
+    a.kill()
+    shutil.rmtree(a.state_dir)
+    old_disk.rename(a.state_dir)
+    b.kill_agent()
+    cluster.restore(old_registry)
+
+    a.start()
+
+    def decided():
+        vm = cluster.vms()[herd[0]]
+        return vm if vm["state"] == "running" or "yet to hear from b" in vm["note"] else None
+
+    assert wait_until(decided, "the save to be tried")["state"] == "saved"
+    b.start()
+    wait_for(cluster, ("b", "running"))
+    assert "have resumed" not in a.log().rpartition("listening on")[2]
+
+
+def test_a_save_resumes_once_no_host_is_awaited(cluster, herd):
+    a, b = cluster.hosts["a"], cluster.hosts["b"]
+    shut_down(a)
+    b.kill_agent()
+    cluster.restore(cluster.snapshot())
+    a.start()
+    wait_until(lambda: "yet to hear from b" in cluster.vms()[herd[0]]["note"], "the save to wait")
+    b.start()
+    wait_for(cluster, ("a", "running"))
+
+
 def test_a_damaged_save_never_runs(cluster, herd):
     a = cluster.hosts["a"]
     with Writers(cluster, herd) as writers:

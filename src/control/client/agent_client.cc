@@ -5,7 +5,6 @@
 
 #include "base/ids.h"
 #include "base/release.h"
-#include "base/socket.h"
 #include "base/threads.h"
 #include "base/units.h"
 #include "control/client/unsettled.h"
@@ -15,7 +14,6 @@
 #include "registry/records/validation.h"
 #include "registry/store/doubt.h"
 #include "security/grpc_security.h"
-#include "security/handshake.h"
 #include "security/order_numbers.h"
 #include "security/signs.h"
 
@@ -67,10 +65,8 @@ api::VmOrder to_order(const AgentClient::Uids& vms) {
 
 Result<AgentClient::Made> to_made(const Result<api::VmList>& list) {
   if (!list.ok()) return list.status();
-  AgentClient::Made made{{list->vms().begin(), list->vms().end()},
-                         {list->uids().begin(), list->uids().end()}};
-  for (const api::Vm& vm : made.vms) made.uids.emplace(vm.name(), 0);
-  return made;
+  return AgentClient::Made{{list->vms().begin(), list->vms().end()},
+                           {list->uids().begin(), list->uids().end()}};
 }
 
 Result<AgentClient::Vms> to_vms(const Result<api::VmList>& list) {
@@ -99,6 +95,21 @@ Duration allowance_to_check(const auto& templates) {
 }
 
 // Stops quietly when the agent hangs up, because the call's status will say why.
+auto data_to(const AgentClient::Sink& sink) {
+  return [&sink](const api::Chunk& chunk) { return sink(chunk.data()); };
+}
+
+Status upload(const disk::ChunkSource& chunks, grpc::ClientWriter<api::TemplatePiece>& to,
+              Watchdog& watchdog) {
+  while (true) {
+    ASSIGN_OR_RETURN(const disk::Chunk chunk, chunks());
+    api::TemplatePiece piece;
+    piece.mutable_disk()->set_offset(chunk.offset);
+    piece.mutable_disk()->set_data(chunk.data);
+    if (!watchdog.await([&] { return to.Write(piece); }) || chunk.data.empty()) return ok();
+  }
+}
+
 Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to,
               Watchdog& watchdog) {
   while (true) {
@@ -113,165 +124,6 @@ Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::Temp
 }
 
 }  // namespace
-
-AgentClient::AgentClient(std::string host, std::string address,
-                         std::shared_ptr<grpc::Channel> channel, std::string version,
-                         Security security, OrdersSent sent)
-    : host_(std::move(host)),
-      address_(std::move(address)),
-      version_(std::move(version)),
-      channel_(std::move(channel)),
-      stub_(api::Agent::NewStub(channel_)),
-      sent_(std::move(sent)),
-      security_(std::move(security)) {}
-
-// A call hears of a broken connection a moment before its channel does.
-bool AgentClient::is_silence(const grpc::Status& status) const {
-  constexpr Duration kLag = 100ms;
-  return status.error_code() == grpc::DEADLINE_EXCEEDED || status.error_code() == grpc::CANCELLED ||
-         (status.error_code() == grpc::UNAVAILABLE &&
-          channel_->WaitForStateChange(GRPC_CHANNEL_READY,
-                                       std::chrono::system_clock::now() + kLag));
-}
-
-// The agent's own errors are written for the operator already. The connection's are not.
-Status AgentClient::explain(const grpc::Status& status) const {
-  if (!is_silence(status))
-    return from_grpc({status.error_code(), printable(status.error_message())});
-  const bool late = status.error_code() == grpc::DEADLINE_EXCEEDED;
-  const std::string fault = handshake_fault(
-      status.error_message(), HostPort::parse(address_).value_or(HostPort()), security_);
-  if (!fault.empty()) {
-    return error(Code::kUnavailable, "no connection can be made to host {} at {}: {}", host_,
-                 address_, fault);
-  }
-  return error(Code::kUnavailable, "host {} does not answer at {} ({}): check that its agent runs",
-               host_, address_, late ? "timed out" : printable(status.error_message()));
-}
-
-grpc::Status AgentClient::send(const Call& call, Duration limit) const {
-  const auto deadline = std::chrono::system_clock::now() + limit;
-  return call_in_order([&](grpc::ClientContext& context) {
-    context.set_deadline(deadline);
-    if (direct_) context.AddMetadata(kDirectCall, "1");
-    const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
-    return call(context);
-  });
-}
-
-// A host's kernel answers TCP even while its agent is frozen, so this tells distance from silence.
-Duration AgentClient::time_for_an_answer() const {
-  constexpr Duration kNear = 200ms;
-  constexpr int kRoundTrips = 5;  // For TCP, TLS and HTTP/2, and for an answer of some size.
-  const Instant began = Clock::now();
-  const auto near_by = std::chrono::system_clock::now() + kNear;
-  auto state = channel_->GetState(true);
-  const auto is_connecting = [&] {
-    return state == GRPC_CHANNEL_IDLE || state == GRPC_CHANNEL_CONNECTING;
-  };
-  while (is_connecting() && channel_->WaitForStateChange(state, near_by))
-    state = channel_->GetState(true);
-  if (const Result<Endpoint> address = Endpoint::parse(address_); address.ok() && is_connecting()) {
-    // The channel's own connection gets on only while somebody waits for it.
-    std::atomic<bool> timed = false;
-    const Task timing([&, dialled = Clock::now()] {
-      if (connect_to(*address, kAnswerTimeout - kNear).ok()) *round_trip_ = Clock::now() - dialled;
-      timed = true;
-    });
-    while (!timed && Clock::now() < began + kAnswerTimeout)
-      channel_->WaitForStateChange(channel_->GetState(true),
-                                   std::chrono::system_clock::now() + 10ms);
-  }
-  return kAnswerTimeout + kRoundTrips * round_trip_->load() - (Clock::now() - began);
-}
-
-Status AgentClient::ask(const Call& call) const {
-  return explain(send(call, direct_ ? 3 * kAnswerTimeout : time_for_an_answer()));
-}
-
-AgentClient AgentClient::within(Duration limit) const {
-  AgentClient hasty = *this;
-  hasty.most_ = limit;
-  return hasty;
-}
-
-AgentClient AgentClient::until(std::stop_token stop) const {
-  AgentClient stoppable = *this;
-  stoppable.stop_ = std::move(stop);
-  return stoppable;
-}
-
-AgentClient AgentClient::directly() const {
-  AgentClient direct = *this;
-  direct.direct_ = true;
-  return direct;
-}
-
-Status AgentClient::connect() const {
-  const auto deadline = std::chrono::system_clock::now() + std::min<Duration>(most_, 5s);
-  for (auto state = channel_->GetState(true); state != GRPC_CHANNEL_READY;
-       state = channel_->GetState(true)) {
-    if (state == GRPC_CHANNEL_TRANSIENT_FAILURE || !channel_->WaitForStateChange(state, deadline))
-      return get_host().status();  // For the reason.
-  }
-  return ok();
-}
-
-Status AgentClient::conclude(const grpc::Status& status, Duration limit, Effect effect,
-                             const Status& verdict) const {
-  Status said = explain(status);
-  if (status.error_code() == grpc::DEADLINE_EXCEEDED) {
-    said = verdict.ok()
-               ? error(Code::kUnavailable,
-                       "host {} has not finished its work after {}: see whether its disk hangs",
-                       host_, format_duration(limit))
-               : Status(Code::kUnavailable, verdict.message());
-  }
-  if (effect == Effect::kNone) return said;
-  if (status.ok() && sent_) *sent_ = true;
-  return is_silence(status) ? with_doubt(said) : said;
-}
-
-Status AgentClient::work(const Call& call, Duration limit, Effect effect) const {
-  RETURN_IF_ERROR(check_same_api(host_, version_));
-  if (effect == Effect::kChange) RETURN_IF_ERROR(connect());
-  limit = std::min(limit, most_);
-  return conclude(send(call, limit), limit, effect);
-}
-
-Status AgentClient::stream(const StreamCall& call, Duration limit, Effect effect,
-                           const Watchdog::Pulse& pulse) const {
-  RETURN_IF_ERROR(check_same_api(host_, version_));
-  if (effect == Effect::kChange) RETURN_IF_ERROR(connect());
-  limit = std::min(limit, most_);
-  grpc::ClientContext context;
-  const std::stop_callback cancel(stop_, [&] { context.TryCancel(); });
-  Watchdog watchdog(context, limit, pulse);
-  grpc::Status status = call(context, watchdog);
-  if (!status.ok() && watchdog.has_fired()) status = {grpc::DEADLINE_EXCEEDED, ""};
-  return conclude(status, limit, effect, watchdog.verdict());
-}
-
-Status AgentClient::make(const StreamCall& call, const std::string& template_name, Duration limit,
-                         Effect effect) const {
-  return stream(call, limit, effect,
-                [&](const std::stop_token& stop) { return feel_pulse(template_name, stop); });
-}
-
-Status AgentClient::feel_pulse(const std::string& template_name,
-                               const std::stop_token& stop) const {
-  grpc::ClientContext context;
-  const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
-  context.set_deadline(std::chrono::system_clock::now() + allowance_for());
-  api::Host host;
-  const grpc::Status status = stub_->GetHost(&context, {}, &host);
-  if (is_silence(status)) return explain(status);
-  const auto [first, end] = context.GetServerTrailingMetadata().equal_range(kDiskHangs);
-  if (std::none_of(first, end, [&](const auto& sign) { return sign.second == template_name; }))
-    return ok();
-  return error(Code::kDeadlineExceeded, "host {} cannot finish its work, since its disk hangs",
-               host_);
-}
 
 template <typename Request, typename Reply>
 Result<Reply> AgentClient::order(Method<Request, Reply> method, const Request& request,
@@ -295,16 +147,18 @@ Result<Reply> AgentClient::work(Method<Request, Reply> method, const Request& re
   return sanitized(std::move(reply));
 }
 
-Status AgentClient::download(Download method, const std::string& name, const Sink& sink) const {
+template <typename Chunk, typename Take>
+Status AgentClient::download(Download<Chunk> method, const std::string& name, Duration limit,
+                             const Take& take) const {
   Status taken;
   const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
     const auto reader = (*stub_.*method)(&context, to_request(name));
-    for (api::Chunk chunk; taken.ok() && watchdog.await([&] { return reader->Read(&chunk); });)
-      taken = sink(chunk.data());
+    for (Chunk chunk; taken.ok() && watchdog.await([&] { return reader->Read(&chunk); });)
+      taken = take(chunk);
     if (!taken.ok()) context.TryCancel();
     return watchdog.await([&] { return reader->Finish(); });
   };
-  const Status sent = stream(call, allowance_for(kWalkBytes));
+  const Status sent = stream(call, limit);
   return taken.ok() ? sent : taken;
 }
 
@@ -358,7 +212,8 @@ Status AgentClient::expect_restart(bool expected) const {
 }
 
 Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,
-                                                   const PageSource& pages, uint64_t id) const {
+                                                   const PageSource& pages, uint64_t id,
+                                                   const disk::ChunkSource& disk) const {
   api::Template reply;
   Status read;
   AgentClient carrier = *this;  // Only the call's own channel tells whether it has broken.
@@ -369,7 +224,9 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
     api::TemplatePiece first;
     *first.mutable_header() = header;
     first.set_id(id);
-    if (writer->Write(first) && pages) read = upload(pages, *writer, watchdog);
+    const bool begun = writer->Write(first);
+    if (begun && disk) read = upload(disk, *writer, watchdog);
+    if (begun && pages && read.ok()) read = upload(pages, *writer, watchdog);
     if (!read.ok()) context.TryCancel();
     return watchdog.await([&] {
       writer->WritesDone();
@@ -377,7 +234,9 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
     });
   };
   const Status sent = carrier.stream(
-      call, allowance_for(header.pages() > 0 ? header.pages() * kPageBytes : kMakingBytes),
+      call,
+      allowance_for(header.pages() > 0 ? header.pages() * kPageBytes + header.disk_bytes()
+                                       : kMakingBytes),
       Effect::kChange,
       [&](const std::stop_token& stop) { return feel_pulse(header.name(), stop); });
   RETURN_IF_ERROR(read);
@@ -528,12 +387,21 @@ Result<api::Workload> AgentClient::get_workload(const std::string& name) const {
   return ask(&Stub::GetWorkload, to_request(name));
 }
 
+Status AgentClient::switch_power(const api::PowerOrder& request) const {
+  return order(&Stub::SwitchPower, request, allowance_for(kMakingBytes)).status();
+}
+
+Status AgentClient::export_disk(const std::string& name,
+                                const std::function<Status(const api::DiskChunk&)>& take) const {
+  return download(&Stub::ExportDisk, name, allowance_for(kMakingBytes), take);
+}
+
 Status AgentClient::dump_vm(const std::string& name, const Sink& sink) const {
-  return download(&Stub::DumpVm, name, sink);
+  return download(&Stub::DumpVm, name, allowance_for(kWalkBytes), data_to(sink));
 }
 
 Status AgentClient::get_page_map(const std::string& name, const Sink& sink) const {
-  return download(&Stub::GetPageMap, name, sink);
+  return download(&Stub::GetPageMap, name, allowance_for(kWalkBytes), data_to(sink));
 }
 
 Status AgentClient::open_console(api::ConsoleRequest request, const Typist& typist) const {

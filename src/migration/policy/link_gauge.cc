@@ -13,7 +13,17 @@ double assumed_pages_per_s(uint64_t bandwidth_bits_per_s) {
 
 Duration probe_time(Duration round_trip) { return kProbeTime + kRampRoundTrips * round_trip; }
 
+void LinkGauge::pass_over(uint64_t bytes, Instant now) {
+  const auto [bytes_before, then] = last_heard_.value_or(std::pair(bytes, now));
+  last_heard_ = {std::max(bytes, bytes_before), now};
+  bytes_passed_over_ += last_heard_->first - bytes_before;
+  time_passed_over_ += now - then;
+}
+
 void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
+  last_heard_ = {bytes, now};
+  bytes -= std::min(bytes, bytes_passed_over_);
+  now -= time_passed_over_;
   if (!loaded_since_) loaded_since_ = now;
   early_bytes_per_s_ = static_cast<double>(bytes - std::min(bytes, bytes_on_earlier_links_)) /
                        to_seconds(now - *loaded_since_ + kTickInterval + round_trip);
@@ -40,6 +50,21 @@ void LinkGauge::look_for_surge(Duration round_trip, Instant now) {
   if (std::min(before, surge_bytes_per_s_) < 2 * delivery_.per_second()) return;
   delivery_ = RateMeter(kRateWindow);
   delivery_.sample(bytes, since);
+}
+
+// Ticks are counted and not timed, so that a host which has stood still once is not called slow.
+// But those of a busy host are few, so the share falls by a tenth with each.
+void LinkGauge::note_use(bool busy) {
+  constexpr double kLeastShare = 0.001;
+  busy_share_ = std::max(0.9 * busy_share_ + (busy ? 0.1 : 0), kLeastShare);
+}
+
+double LinkGauge::proven_pages_per_s() const {
+  const double shown = std::max(bytes_per_s_.value_or(early_bytes_per_s_), surge_bytes_per_s_);
+  const double while_busy = shown / kPageBytes / busy_share_;
+  const auto limit = static_cast<double>(bandwidth_bits_per_s_);
+  return limit > 0 ? std::max(std::min(to_pages(limit), while_busy), shown / kPageBytes)
+                   : while_busy;
 }
 
 void LinkGauge::start_again() {

@@ -31,7 +31,7 @@ Kin::Kin(FrameStore& store, const Group& group, const ShareMap& shares)
     const FramesLocked locked(store);
     for (size_t probe = 0; probe < probes; ++probe) {
       const PageNumber page{
-          static_cast<uint32_t>(to_range(mix(probe), group[guest]->memory().pages()))};
+          static_cast<uint32_t>(to_range(mix(probe), group[guest]->memory().memory_pages()))};
       const std::optional<ShareId> share = own_share_at(guest, page);
       if (!share) continue;
       std::vector<GuestIndex>& circle = users[{page, *share}];

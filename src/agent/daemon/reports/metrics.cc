@@ -5,6 +5,7 @@
 
 #include "agent/web/scrape.h"
 #include "base/json/json.h"
+#include "plan/placement.h"
 
 namespace caravan {
 namespace {
@@ -32,7 +33,10 @@ void add_memory(Scrape& scrape, const api::Host& host, const api::Census& census
 void add_vms(Scrape& scrape, const api::Host& host, const api::VmList& list) {
   for (const auto state :
        {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING, api::Vm::UNKNOWN, api::Vm::SAVED}) {
-    scrape.gauge("vms", "VMs on this host.", std::ranges::count(list.vms(), state, &api::Vm::state),
+    const auto counts = [&](const api::Vm& vm) {
+      return (vm.state() == api::Vm::STOPPED ? api::Vm::UNKNOWN : vm.state()) == state;
+    };
+    scrape.gauge("vms", "VMs on this host.", std::ranges::count_if(list.vms(), counts),
                  {{"state", state == api::Vm::UNKNOWN ? "stopped" : enum_name(state)}});
   }
   scrape.gauge("vms_waiting_for_memory", "VMs that cannot write because the host is full.",
@@ -133,7 +137,9 @@ void add_certificates(Scrape& scrape, const Readings& readings) {
 std::string to_metrics(const Readings& readings) {
   Scrape scrape;
   scrape.gauge("agent_info", "Always 1.", 1,
-               {{"host", readings.host.name()}, {"version", CARAVAN_VERSION}});
+               {{"host", readings.host.name()},
+                {"site", site_of(readings.host)},
+                {"version", CARAVAN_VERSION}});
   scrape.gauge("etcd_up", "Whether etcd took the agent's last sign of life.",
                readings.registry_answers ? 1 : 0);
   if (const api::Host::State state = readings.host.state(); state != api::Host::UNKNOWN)

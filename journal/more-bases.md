@@ -41,7 +41,7 @@ Real guests' pages already went back as lines. We expected to need words, but mo
 | Redis, two writers | 80 | **22** |
 | PostgreSQL, `pgbench -N` with two clients | 94 | **33** |
 
-With whole pages an independent review had found 1 MB for PostgreSQL, on a larger guest with a disk. Ours kept its data in memory and managed only 5 transactions a second, in 50 checkpoints, so a faster guest will have larger ones.
+With whole pages an independent review had found 1 MB for PostgreSQL, on a larger guest with a disk. Ours kept its data in memory and managed only 5 transactions in the 50 checkpoints of a second, so a faster guest will have larger ones.
 
 ## What each gains by itself
 

@@ -53,6 +53,11 @@ The second commit also has [the streams without locks](streams-without-locks.md)
 
 Lumenfield at 1/128 and 100 Mbit/s committed and was verified, in 1.39 times its floor. That was on a machine with a load of 100, where the worst guest kept only 61% of its work.
 
+**What the rules for a host that is short of processors gain was not measured well.** The only runs were of `dense` at 1/1024, on eight cores of a machine whose load moved between 90 and 170.
+Before, 278 to 313 MB of 320 were left after 12 s, in three runs. With a first version of the rules, 199 MB were left after 13.5 s in one run, another got nowhere, and a third committed in 13 s; the last two had a higher priority.
+The share of busy ticks has since been made to fall faster. On two quiet cores the old rules took 10.3 s, and the time ran out before the new ones' turn.
+Beside 128 busy processes of another session it took 0.8 s either way.
+
 | tried, by itself | result |
 | --- | --- |
 | Messages by the rate alone, as before | `sandboxes` took 2.54 s, which is within the noise. The rule is for hosts that lack processors. |
@@ -60,7 +65,7 @@ Lumenfield at 1/128 and 100 Mbit/s committed and was verified, in 1.39 times its
 | Larger messages of checkpoints while their line is long | 2.25 and 2.29 s with them, and 2.13 without. Not adopted. |
 | The agent at a niceness of -10 | `crowd` took 9.84 s, and 11.2 s beside the busy processes. On shared cores it did not help `dense` either, since Linux shares processors among sessions first. Not adopted. |
 | Spinning 20 µs for the host's lock, not 300 | `sandboxes` took 2.61 s, on a tenth less processor time. Not adopted. |
-| `sandboxes` by relay | 5.5 s, with 7 cores stolen. `herd` by pre-copy took 1.30 s. So `auto` chose the quicker for both. |
+| `sandboxes` by relay | 5.5 s, with 7 cores stolen. `herd` by pre-copy took 1.30 s. So `auto` chose no slower mode for either. |
 
 ## The model
 
@@ -72,7 +77,8 @@ The simulator now charges for messages and pages too, and has slow hosts (`--slo
 ## What stands in the way
 
 - **4,000 guests.** The link idles for 2.5 s while their 68 million entries are surveyed and installed, and the copy ends at 9 s. Their clients then make 20,000 requests a second, and the way back carries 4,000 to 7,000 checkpoints,
-  since each tick of the source holds its lock for 4 to 6 ms. So their loans fail, and they move by a stop. To lend them, no tick may visit every loan, and that includes the protocol's own.
+  since each tick of the source holds its lock for 4 to 6 ms. So their loans fail, and they move by a stop. A second run, with 160 handovers in a tick, was still going round in such stops after 26 s.
+  **The two rules for the stop of thousands came after these runs, and only a table tests them.** To lend them, no tick may visit every loan, and that includes the protocol's own.
 - **`sandboxes`.** Its first pages leave after 0.35 s, the copy ends at 1.65 s, the handovers and the audit take 0.35 s, and the commit 0.17 s. Half of that goes on asking every guest twice for a sign of life.
 - **After a crowd's commit,** the source's agent holds its lock for 100 to 200 ms at a time, for some ten seconds, and for up to 900 ms after 4,000. It begins when the retired guests unmap the arena, so we suspect that its holes wait for them.
   That is after the drain, but would hold up a second group.

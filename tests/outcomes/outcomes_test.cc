@@ -128,6 +128,16 @@ TEST_P(Crowd, EveryModeKeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Crowd, testing::Values(2, 4));
 
+class Giants : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(Giants, EveryModeKeepsEveryPromise) {
+  const Survey survey = survey_range(draw_giants, GetParam(), 1, 1);
+  EXPECT_TRUE(survey.failures.empty()) << survey.to_string();
+}
+
+// On hosts that are 10, 100 and 1 times as slow as usual.
+INSTANTIATE_TEST_SUITE_P(Seeds, Giants, testing::Values(7, 17, 37));
+
 // Post-copies with a queue on one way or the other, in which the report was once far out.
 class ReportedStall : public testing::TestWithParam<uint64_t> {};
 

@@ -56,6 +56,7 @@ Lumenfield at 1/128 and 100 Mbit/s committed and was verified, in 1.39 times its
 **What the rules for a host that is short of processors gain was not measured well.** The only runs were of `dense` at 1/1024, on eight cores of a machine whose load moved between 90 and 170.
 Before, 278 to 313 MB of 320 were left after 12 s, in three runs. With a first version of the rules, 199 MB were left after 13.5 s in one run, another got nowhere, and a third committed in 13 s; the last two had a higher priority.
 The share of busy ticks has since been made to fall faster. On two quiet cores the old rules took 10.3 s, and the time ran out before the new ones' turn.
+With the final rules and a load of 300 on 32 cores, each agent got a tenth of a core. It committed after 49 s, by a stop of 0.9 s, and its guests did next to no work.
 Beside 128 busy processes of another session it took 0.8 s either way.
 
 | tried, by itself | result |

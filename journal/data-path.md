@@ -87,6 +87,8 @@ There is no long tail. The 16 streams of each host spent their 51 s as follows:
 
 ## What stands in the way
 
+This was so at 056ae013. [streams-without-locks.md](streams-without-locks.md) goes on from here.
+
 - **The work itself.** The two agents use 70 processor seconds, which is 2.2 s on 32 cores, before the guests and their clients. The cipher takes 13, TLS around it 3, copies in the agents 10, copies in the kernel 6, hashing 8.5 and clearing 3.6.
   TLS copies each byte twice more than the prototype's own records do.
 - **All streams land the same guest,** and sleep on its mutex. A lock for each slice of a guest would end that.

@@ -55,3 +55,36 @@ Owning a block would also keep it in the cache between its clearing and its fill
 
 Of the 0.34 s before 1% of the bytes had gone, the survey took 0.10, giving the shares their frames 0.11, and the maps 0.12. The shares now get their frames in runs.
 Guests of one template all queued to enter the same shares, so each survey now begins at a different slice, and twelve run at once.
+
+## The product as it is
+
+[bench/README.md](../bench/README.md#the-figures) has bcc4ce99, which is the planner of c879a32b merged with 62736001, and throwaway scripts. It took 2.96 to 3.19 s where 7906e56e took 3.4 to 3.7.
+It was admitted after 0.17 to 0.19 s, against 0.22 before the changes to the start, and at 3/4 after 0.42 to 0.48 s against 0.56 to 0.69. Those two changes were timed only together.
+
+**It is slower than the second step's 2.87 s, and we do not know why.** The destination took 1.9 to 2.0 processor seconds a GiB, against 1.68. This was another machine of the same kind, and a build without the longer queue or Intel's cipher, but with other work merged.
+Try those two again first: they were dropped on the evidence of the first step, when the destination still waited for its huge pages.
+
+The drain with linked templates gained nothing: 1.65 to 1.79 s, where [such guests took 1.45 to 1.71](audit-by-frame.md). Its admission still takes 0.48 to 0.64 s.
+A pin now costs an atomic addition, and that drain pins each of 4 million frames twice before it begins, which may have undone the survey's gain.
+
+## What stands in the way
+
+- **The processors are full.** In the second step's run the agents used 62 processor seconds, and in a profile of `dense` the guests and their clients used 20 more. The bare copy has no guests, and at most 54 in all.
+  Once the link was full, about 28 of the 32 cores were busy. So 1.4 times the limit needs a sixth less work, and no more waits can be cut to get there.
+- **What could go.** The audit is 8.4 processor seconds in `dense`, and could be joined with the copy only for a guest that is handed over before its pages are sent. TLS copies each byte twice more than a record layer of our own would.
+  The source's first reading of a guest's frames takes page faults, which are a twentieth of its streams' time, and could be taken while it waits for admission.
+- **The start and the end** leave the link idle for 0.4 s of 3.1, and for 0.8 s of 8.3 at 3/4. That is also all that `25g` misses its goal by.
+- **Stalls come from waiting for a core.** Even with few guests lent, the worst reply in each tenth of a second takes 20 to 30 ms, since it passes some eight threads on a full machine.
+  In one drain the host's lock was held for over 3 ms 54 times, and at most for 14. Nearly every such holder had used under a millisecond of a processor: it was waiting for another lock, or had lost its core.
+- **The way back is still one lane.** In `dense` the source's thread for it was busy for 1.9 s of 3.3, and no function was over a tenth of that. The worst stalls come at the end, when all guests are lent and both audits use every core.
+  Several lanes need each guest's checkpoints kept in order, and the frames for staging shared out. That was not begun.
+  Giving the streams and workers time slices of 20 ms did not help (4.05 s and 124 ms, in one run). With the streams at nice 10 and kept to groups of eight cores, one run of an uncommitted build stalled for 75 ms.
+- **At 1 Gbit/s,** in a profile on a busy machine, half of the agents' time was in the threads that serve lent guests' clients, and not in the copy.
+
+## Templates
+
+An upload's pieces have 64 KiB, and for each the agent cleared a buffer of 1 MiB, which was a fifth of its work. They are now gathered into whole slices, which other threads hash and store.
+A template's file was synced after every 4 MiB. Here `dd` wrote 181 MB/s in that way, and 642 with one sync. Now eight such slices are under way at once.
+
+**Neither gain has been shown for a whole command.** In one run of bcc4ce99 with 4 GiB, `template create --from` took 10.1 s, `template copy` 5.7 s on loopback, and `vm dump` 6.6 s. The runs beside cc9486b8 were not reached.
+All three are far from their goals of 3 s, 1.2 times the floor and 2 GB/s. An upload and a dump each cross one gRPC stream, and a template's file is written only once all of it has come.

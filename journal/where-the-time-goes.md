@@ -72,3 +72,26 @@ The same machine ran these three times each, all verified, without cc9486b8 besi
 | `lumenfield` 1/16 at 1 Gbit/s | about 1.02 times the floor, on 0.65 cores of each host | 13, 11, 18 | 100% | 1.03 |
 
 Our filter dropped the line with the last two rows' times. Those are worked out from the agents' cores and their seconds a GiB, and are good to about 0.01.
+
+## The third table, of bcc4ce99
+
+This is `lumenfield` at 3/4 (53.8 GiB) again, unshaped, with TLS, on the same kind of machine, after [the streams lost their locks](streams-without-locks.md). All three runs were verified, and the machine's host took nothing away.
+
+| | first run | second | third |
+| --- | --- | --- | --- |
+| **Took** | **8.32** | **9.37** | **8.77** |
+| **The limit** | 5.15 | 5.28 | 5.13 |
+| Admitted; 1% of the bytes sent | 0.42; 0.65 | 0.42; 0.70 | 0.48; 0.75 |
+| Half, 90% and all of the bytes | 4.4, 7.4, 8.2 | 4.5, 8.3, 9.1 | 4.6, 7.8, 8.6 |
+| Half, 90% and all of the VMs handed over | 4.8, 7.5, 8.2 | 5.0, 8.4, 9.1 | 5.1, 8.0, 8.6 |
+| Half, 90% and all of the VMs verified | 5.0, 8.2, 8.3 | 5.2, 9.2, 9.3 | 5.3, 8.6, 8.7 |
+| Up to the 90%: cores of the two agents | 11.6 + 12.1 | 10.7 + 12.4 | 11.5 + 12.1 |
+| Of those, in the kernel | 3.1 + 5.6 | 3.0 + 6.4 | 3.1 + 5.6 |
+| Their threads that waited for a core; idle cores | 11.7; 5.5 | 11.2; 6.1 | 11.2; 5.7 |
+| The link, Gbit/s. The disks moved next to nothing. | 56.8 | 50.3 | 53.9 |
+| The mean VM waited for its turn, was copied, and ran unverified | 4.8, 0.17, 0.8 | 5.1, 0.19, 0.9 | 5.0, 0.17, 0.8 |
+| Processor seconds a GiB, source + destination | 1.79 + 1.86 | 1.86 + 2.13 | 1.87 + 1.95 |
+| Replies: typical, slowest 1%, worst, ms | 0.31, 16, 56 | 0.31, 21, 69 | 0.31, 16, 57 |
+
+That is 1.6 to 1.8 times the limit, where the goal is 1.4, and **the worst stall is still over its 50 ms in every run.** There is no long tail: the last VM only waited for its turn.
+The hosts now mostly compute, so what is left is to give them less to do. [streams-without-locks.md](streams-without-locks.md#what-stands-in-the-way) says what that could be.

@@ -78,4 +78,6 @@ It now shows none, and the command asks the source.
 ## What is left
 
 - A plan does not know which hosts can run a QEMU guest. Admission refuses, and the drain goes on.
+- An agent that takes over 1.5 s to answer fails the command, or is passed over as a neighbour, although the registry hears
+  it. On a starved machine that cost 82 of 2,000 drains. To ask again while it is heard should mend that.
 - A caller of the API gets `NOT_FOUND` for an order after a restart, and must ask for the legs that it has seen.

@@ -114,6 +114,9 @@ def test_a_deadline_outlives_its_agent(cluster):
     wait_until(lambda: lift_limits(cluster) or it.poll() is not None, "the command to end")
     code, done = result()
     assert code == 0 and done["source_empty"] and done["vms_in_time"] == names
+    for group in done["groups"]:
+        shown = cluster.migration(group["id"])
+        assert (shown["state"], shown["vms"]) == (group["state"], group["vms"])
 
 
 def test_no_vm_is_called_in_time_that_its_dead_source_still_had(cluster):

@@ -11,8 +11,11 @@ namespace {
 
 using api::Migration;
 
+// No agent makes so many offers.
+constexpr uint32_t kLegOfTheRest = 65535;
+
 // A new agent resumes whatever has been saved.
-api::Drain cut_short(api::Drain drain, const std::string& source, const std::string& why) {
+api::Drain cut_short(const Client& client, api::Drain drain, const std::string& source, const std::string& why) {
   for (Migration& save : *drain.mutable_saves()) {
     if (is_final(save)) continue;
     save.set_state(Migration::ABORTED);
@@ -20,11 +23,15 @@ api::Drain cut_short(api::Drain drain, const std::string& source, const std::str
   }
   if (!drain.waiting_vms().empty()) {
     Migration& rest = *drain.add_legs();
-    rest.set_id(drain.id());
+    rest.set_id(leg_id(drain.id(), kLegOfTheRest));
     rest.set_source(source);
     rest.set_state(Migration::REFUSED);
     rest.set_reason(why);
     rest.mutable_vms()->Swap(drain.mutable_waiting_vms());
+    rest.set_started_by(client.operator_name());
+    rest.set_started_unix_ms(unix_ms());
+    if (!client.is_direct())
+      client.registry().close_migration(rest, /*overwrite=*/false).IgnoreError();
   }
   drain.set_placed(true);
   drain.set_last_leg_started(true);
@@ -39,7 +46,7 @@ Result<api::Drain> refresh_order(const Client& client, const AgentClient& source
   if (!absl::IsNotFound(now.status())) return now;
   const std::string why =
       fmt::format("the agent of {} has restarted, which ends its orders", source.host());
-  if (client.is_direct()) return cut_short(std::move(known), source.host(), why);
+  if (client.is_direct()) return cut_short(client, std::move(known), source.host(), why);
   return call_off_order(client, source.host(), std::move(known), why);
 }
 
@@ -76,7 +83,7 @@ Result<api::Drain> call_off_order(const Client& client, const std::string& sourc
   if (forestalled && known.legs().empty() && known.saves().empty()) {
     ASSIGN_OR_RETURN(*known.add_legs(), show_or_forestall(client, known.id(), source));
   }
-  return cut_short(std::move(known), source, why);
+  return cut_short(client, std::move(known), source, why);
 }
 
 }  // namespace caravan

@@ -15,7 +15,8 @@ using api::Migration;
 constexpr uint32_t kLegOfTheRest = 65535;
 
 // A new agent resumes whatever has been saved.
-api::Drain cut_short(const Client& client, api::Drain drain, const std::string& source, const std::string& why) {
+api::Drain cut_short(const Client& client, api::Drain drain, const std::string& source,
+                     const std::string& why) {
   for (Migration& save : *drain.mutable_saves()) {
     if (is_final(save)) continue;
     save.set_state(Migration::ABORTED);

@@ -99,13 +99,14 @@ def frames_used(cluster):
     return sum(host["frames_used"] for host in cluster.cli("host", "list"))
 
 
+@pytest.mark.thorough
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("counts", "faults"),
     [
         pytest.param({"web": 7, "db": 3}, True, id="small-faults"),
-        pytest.param(CUSTOMERS, False, id="calm", marks=pytest.mark.thorough),
-        pytest.param(CUSTOMERS, True, id="faults", marks=pytest.mark.thorough),
+        pytest.param(CUSTOMERS, False, id="calm"),
+        pytest.param(CUSTOMERS, True, id="faults"),
     ],
 )
 def test_twelve_hosts_are_rebooted(cluster, fleet, counts, faults):

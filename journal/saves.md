@@ -46,7 +46,12 @@ from one that did not. The file's marks cannot, since a disk that was rolled bac
 
 A save resumes as a whole. To resume one clone by itself would give it copies of all that it shares with its family.
 
-To run guests while their pages follow was not built. A damaged file would then be found after its guests had answered their clients.
+**To run guests while their pages follow was not built.** A file is known to be sound only once all of it has been read, which takes 30 s at full size, so no VM can both
+answer within 2 s and never run from a damaged file. The nearest promise is that no damaged *page* runs: a guest would wait at one, after it had taken writes and used its save up.
+That weakens P13. It also needs residents with absent pages, which the next agent would have to go on loading, and which could not be moved, cloned or saved meanwhile.
+
+**An agent that restarts is no reboot.** It used to resume the VMs of a host that had just been called safe to switch off, and use their save up. So the roster names the boot,
+and in that boot only an order or `--resume-after` resumes it. That holds only under systemd. Elsewhere a host's boot is no more than the end of its processes.
 
 ## Who orders a save
 
@@ -57,7 +62,10 @@ when waiting for a neighbour could not help, since a save is an outage.
 | --- | --- |
 | A second unit whose `ExecStop` runs `caravan drain`, as libvirt-guests does | It needs the agent's address and a valid certificate, and an upgrade must enable it and never restart it. |
 | The agent's own unit sends SIGPWR if systemd is `stopping` | Chosen. It needs no setting, and leaves no cordon, since nobody would lift it. |
-| To move VMs at a shutdown | Not built. An agent knows neither its neighbours nor the rules. |
+| To move VMs at a shutdown | Off by default, since neighbours share a battery. With `shutdown_deadline` the agent gives itself the order of `drain --to-disk --deadline`, and then saves whatever is left. |
+
+A host may not read the rules. So that order has the proviso that the fleet has never had any, and otherwise the registry refuses its first leg and all VMs are saved.
+A call that tells a host which of its VMs are bound would lift that. A copy in quarantine is not saved, since a file has no way to say that only a revival may run it.
 
 ## What the seeds found
 
@@ -71,12 +79,39 @@ when waiting for a neighbour could not help, since a save is an outage.
 
 ## Figures
 
-`bench/save` times a save and a resume, and then direct I/O of as many bytes on the same disk. This is one run of lumenfield at 1/64, which is 1.13 GiB, on 32 cores
-with a load of about 200. The times include the command's start, or the agent's. **They miss their goals, and none was taken on a quiet machine.**
+`bench/save` times a save and a resume, and then direct I/O of as many bytes on the same disk. The times include the command's start, or the agent's.
+**None was taken on a quiet machine, and they miss their goals.** These are three alternate runs of lumenfield at 1/32, which is 2.26 GiB, on 32 cores at a load of 165 to 316,
+and a disk of about 0.8 GB/s. The later build also has the receiver that lands pages without locks.
 
-| | measured | goal |
-| --- | --- | --- |
-| file over footprint | 1.017 | 1.02 |
-| save over the disk | 1.74 (1.37 s) | 1.15 |
-| resume over the disk | 2.42 (1.76 s) | 1.15 |
-| the dry run's forecast | 27% too low | within 20% |
+| | 7906e56e | 13086727 | goal |
+| --- | --- | --- | --- |
+| file over footprint | 1.021, 1.017, 1.031 | 1.019, 1.020, 1.015 | 1.02 |
+| save over the disk | 4.4, 2.0, 4.2 | 1.3, 2.5, 3.1 | 1.15 |
+| the agent's processor seconds for it | 6.2, 6.1, 7.1 | 4.2, 4.3, 4.8 | |
+| resume over the disk | 4.9, 2.5, 3.3 | 2.6, 5.8, 5.2 | 1.15 |
+| the agent's processor seconds for it | 7.2, 6.3, 5.9 | 6.2, 7.9, 8.4 | |
+| the dry run's error | -47%, -22%, -30% | +13%, -32%, +8% | 20% |
+
+So a save costs 30% less of the processors, and **no gain has been shown for a resume.** At 1/64 its processor seconds fell from 4.8-5.0 to 3.7-4.3, and its time stayed the same.
+
+The changes were not timed one by one, nor was packing timed:
+
+- Payloads begin at a page, so direct I/O needs no copy.
+- A drain that only saves takes no census, and reads its templates' files during the save, where it used to afterwards.
+- A resume reads shares while it builds the tables. It then reads guest by guest, since in the file's order each guest's audit waited for a hot page at the very end.
+- The dry run ends with a sync, and adds the second walk of the tables.
+
+The agent logs its phases. In the best of those runs:
+
+| | phases, in ms | outside them | the disk alone |
+| --- | --- | --- | --- |
+| save | survey 55, create 33, write 2,278, stop 4, the rest and the audit 915, tables 130, sync 11 | 1,214: the command, the commit, and the check of the templates | 3,464 |
+| resume | index 182, prepare 113, tables and shares 1,099, the rest and the audit 5,109, processes 6 | 1,237: the agent's start and the registry | 2,937 |
+
+**What stands in the way.** The writing keeps up with the disk, and the rest of a save is outside it. A resume waits for processors: the kernel's clearing of huge pages is
+by far the largest item in its profile. Making those 500 ms ahead gained nothing, at 7.2-10.9 s against 7.7-11.4 s, and was dropped. The next step is a run on a quiet machine at 1/8 or more.
+
+## Metrics
+
+`can_be_emptied` used to ask for one neighbour, so at 56% full it was 0 for every host, and its alert never ended. It now fills up to 16 neighbours with VMs of the mean size.
+The times are bytes over the rate of the last save or the largest recent migration, and a host without a migration borrows its site's slowest. A restart forgets those rates.

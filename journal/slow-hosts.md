@@ -51,11 +51,14 @@ The second commit also has [the streams without locks](streams-without-locks.md)
 | The same beside 32 busy processes | | 11.1 s, 105 ms | | 14.1 s |
 | One guest of `bench/few.toml`, verified | 13.5 | 1.02 times that, 10 ms | | 1.10 |
 
+With all of the rules, at c7fc200b, **4,000 guests committed in three runs of three: after 15.6, 13.0 and 17.0 s**, with stalls of 1.1, 1.7 and 1.8 s. That is six to eight times as long as 1,000 take, where the goal is four.
+`sandboxes` at 1/2 took 13.4 s in one run, or 1.33 times its floor where the goal is 1.25, and stalled for 336 ms. These four runs were stopped before their verification.
+
 Lumenfield at 1/128 and 100 Mbit/s committed and was verified, in 1.39 times its floor. That was on a machine with a load of 100, where the worst guest kept only 61% of its work.
 
-**What the rules for a host that is short of processors gain was not measured well.** The only runs were of `dense` at 1/1024, on eight cores of a machine whose load moved between 90 and 170.
+**What the rules for a host that is short of processors gain was not measured well.** The first runs were of `dense` at 1/1024, on eight cores of a machine whose load moved between 90 and 170.
 Before, 278 to 313 MB of 320 were left after 12 s, in three runs. With a first version of the rules, 199 MB were left after 13.5 s in one run, another got nowhere, and a third committed in 13 s; the last two had a higher priority.
-The share of busy ticks has since been made to fall faster. On two quiet cores the old rules took 10.3 s, and the time ran out before the new ones' turn.
+The share of busy ticks has since been made to fall faster. Held to two quiet cores, it took 10.3 s with these rules switched off, and 7.4 and 8.5 s at c7fc200b. The longest wait fell from 192 ms to 84 and 137. Those runs did not take turns.
 With the final rules and a load of 300 on 32 cores, each agent got a tenth of a core. It committed after 49 s, by a stop of 0.9 s, and its guests did next to no work.
 Beside 128 busy processes of another session it took 0.8 s either way.
 
@@ -78,9 +81,8 @@ The simulator now charges for messages and pages too, and has slow hosts (`--slo
 ## What stands in the way
 
 - **4,000 guests.** The link idles for 2.5 s while their 68 million entries are surveyed and installed, and the copy ends at 9 s. Their clients then make 20,000 requests a second, and the way back carries 4,000 to 7,000 checkpoints,
-  since each tick of the source holds its lock for 4 to 6 ms. So their loans fail, and they move by a stop. A second run, with 160 handovers in a tick, was still going round in such stops after 26 s.
-  **The two rules for the stop of thousands came after these runs, and only a table tests them.** To lend them, no tick may visit every loan, and that includes the protocol's own.
+  since each tick of the source holds its lock for 4 to 6 ms. So their loans fail, and they move by a stop. Before the two rules for such stops, a run with 160 handovers in a tick was still going round in them after 26 s. To lend them, no tick may visit every loan, and that includes the protocol's own.
 - **`sandboxes`.** Its first pages leave after 0.35 s, the copy ends at 1.65 s, the handovers and the audit take 0.35 s, and the commit 0.17 s. Half of that goes on asking every guest twice for a sign of life.
 - **After a crowd's commit,** the source's agent holds its lock for 100 to 200 ms at a time, for some ten seconds, and for up to 900 ms after 4,000. It begins when the retired guests unmap the arena, so we suspect that its holes wait for them.
   That is after the drain, but would hold up a second group.
-- `sandboxes` at 1/2 was not run.
+- At 1/2, 1.2 s pass between the last handover and the commit, in which the audit ends. `auto` weighs that against the drag of loans, and a relay was not tried there.

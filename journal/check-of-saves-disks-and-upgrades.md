@@ -2,7 +2,7 @@
 
 [The first check](check-of-0.3.0.md) left out real guests, rebalances, saves under faults, rolls that split or save, and the upgrade. An AI model that had
 written none of those gave [tests/check](../tests/check/README.md) drills for them, and ran it again as the later features were merged. Its verdicts are
-model-labelled. It wrote the two mends that are marked below, so those have had no independent check. The machine had 32 cores and a load of 60 to 290.
+model-labelled. It wrote three mends in [wrong-answers.md](wrong-answers.md), which have had no independent check. The machine had 32 cores and a load of 60 to 290.
 
 **In no trial was an acknowledged or flushed write lost, a refused write executed, or a VM run twice.** Cases that were staged by hand did find such faults.
 
@@ -11,12 +11,12 @@ model-labelled. It wrote the two mends that are marked below, so those have had 
 | the new drills, on builds from 7906e56e to the first with disks | 17 | not summed | not summed | | none |
 | two branches, with differences from kin and with the rolls' orders | 22 | 505 | 767 | 5.6 million | two groups had one id, twice |
 | an early merge of all the features | 9 | 161 | 260 | 1.5 million | none |
-| 1deb1d2d | FINAL | none |
+| 1deb1d2d | 8 | 98 | 263 | 1.3 million | none |
 
 The requests of the drills' ledgers are not in these counts. One trial of them at 1deb1d2d had 1.1 million replies and 390,000 acknowledged writes.
 
 Three guests of 2 GiB, one under `redis-benchmark` with 20 pipelines, were drained or saved 25 times under faults at 7906e56e, and 17 times on the early merge.
-They lost nothing. The worst stalls were 0.2 to 1.6 s, faults and the busy machine included. Guests of 4 GiB were not run, for want of memory.
+Guests of 1 GiB were drained 8 times more at 1deb1d2d. They lost nothing. The worst stalls were 0.2 to 1.6 s, faults and the busy machine included. Guests of 4 GiB were not run, for want of memory.
 
 ## What it found
 
@@ -47,7 +47,7 @@ there or at 1deb1d2d, since its own connection was closed. At 1deb1d2d there was
 
 - A power cut here ends processes, and drops nothing that a disk has yet to sync. Only the simulator does that.
 - `join`, renewals by members, `shutdown_deadline`, `template copy --selector` and KVM have no drill.
-- The drill of disks ran last on the early merge, and those of rebalances and of saves among other orders on a branch before it.
+- The drills of real guests and disks ran last on the early merge, and those of deadlines, of rebalances and of saves among other orders on a branch before it.
 - Nothing that was merged after 1deb1d2d.
 
 ## Changed tests

@@ -64,6 +64,13 @@ as a revival does, and `--force` overrides that. The price is that after a resto
 We saw no narrower rule, since the snapshot cannot say where the VMs went. The test is
 `test_an_old_save_does_not_resume_while_the_host_that_has_its_vms_is_awaited`.
 
+## An agent that was told it had been replaced
+
+Seed 9060 at 1deb1d2d restarted an agent, restored an earlier snapshot, and gave its next heartbeat a stale read. By that read its stamp was current, so it
+was not told to rejoin. The heartbeat's own ordered read then found the snapshot's incarnation, and the agent was told to quit. A refusal by
+the rules of access was already checked again by an ordered read, and now this one is too. The test is
+`Stamps.AStaleReadAfterARestoreEndsNoAgentThatStartedSinceTheSnapshot`.
+
 ## An order without an event
 
 What the command line writes to the registry itself, it then records by a second write. If the members were silent for just that one, the command warned

@@ -310,8 +310,8 @@ Result<Answer> HostCalls::attempt(const std::string& caller, const Request& requ
   const Revision seen{std::clamp<int64_t>(request.seen(), 0, int64_t{1} << 62)};
   const Incarnation self{caller, request.incarnation()};
   Answer answer;
+  const bool may_glance = first && grounds.fences.empty();
   const Status status = [&] {
-    const bool may_glance = first && grounds.fences.empty();
     ASSIGN_OR_RETURN(const Snapshot records, admit(*store, caller, request, grounds, may_glance));
     if (request.has_stamp()) {
       RETURN_IF_ERROR(stamp_answer(*store, caller, request, records, answer));
@@ -322,7 +322,8 @@ Result<Answer> HostCalls::attempt(const std::string& caller, const Request& requ
     store->guard(grounds.fences, seen);
     return Call(Registry(store), *store, self, records, answer).run(request, keeper_);
   }();
-  if (store->overtaken()) {
+  // An agent quits at ABORTED, and a stale read may have hidden that it need only rejoin.
+  if (store->overtaken() || (may_glance && absl::IsAborted(status))) {
     answer.set_overtaken(true);
   } else if (absl::IsUnavailable(status) || absl::IsResourceExhausted(status)) {
     return status;

@@ -25,7 +25,7 @@ class Stamps : public CallsFixture {
 
   void restart_member() { must(open_generation(*store_, {data_id_, secret_, mix(++starts_)})); }
   Snapshot save() { return must(store_->read({KeyRange::under("/")})); }
-  void roll_back(const Snapshot& saved) {
+  void put_back(const Snapshot& saved) {
     store_ = std::make_shared<UnrulyStore>(std::make_shared<MemoryStore>());
     Transaction all;
     for (const auto& [key, entry] : saved.entries) {
@@ -33,6 +33,9 @@ class Stamps : public CallsFixture {
     }
     must(store_->transact(all));
     write_until(raw(saved.revision));
+  }
+  void roll_back(const Snapshot& saved) {
+    put_back(saved);
     restart_member();
   }
   void restore(const Snapshot& saved) {
@@ -99,6 +102,18 @@ TEST_F(Stamps, NeitherARestartNorAStaleReadBeginsAGeneration) {
   for (HostRegistry& agent : agents_) call(agent);
   EXPECT_EQ(recovery().id(), first);
   EXPECT_THAT(recovery().awaited, IsEmpty());
+}
+
+TEST_F(Stamps, AStaleReadAfterARestoreEndsNoAgentThatStartedSinceTheSnapshot) {
+  const Snapshot saved = save();
+  HostRegistry& later = start("a");
+  const Revision seen = save().revision;
+  put_back(saved);
+  write_until(raw(seen));
+  store_->go_stale();
+  ++data_id_;
+  restart_member();
+  EXPECT_NE(later.sync().status().code(), Code::kAborted);
 }
 
 TEST_F(Stamps, ANewFleetAwaitsNobody) {

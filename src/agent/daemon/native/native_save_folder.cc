@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 
 #include "agent/daemon/native/native_folder.h"
 #include "base/file.h"
@@ -26,7 +25,7 @@ Status disk_error(std::string_view doing, const std::string& path) {
 
 // Direct I/O takes whole pages of memory. Other bytes go through `pages_for`.
 bool is_whole_pages(std::span<const std::byte> bytes) {
-  return (std::bit_cast<uintptr_t>(bytes.data()) | bytes.size()) % kPageBytes == 0;
+  return (reinterpret_cast<uintptr_t>(bytes.data()) | bytes.size()) % kPageBytes == 0;
 }
 
 std::span<std::byte> pages_for(size_t bytes) {

@@ -62,7 +62,8 @@ CallQueue::Call CallQueue::take_first() {
   return first;
 }
 
-void CallQueue::turn_away_overdue(MutexLock& lock) {
+// The analysis cannot follow a lock that is passed in.
+void CallQueue::turn_away_overdue(MutexLock& lock) ABSL_NO_THREAD_SAFETY_ANALYSIS {
   std::vector<Call> overdue;
   const Instant limit = now_() - longest_wait_;
   while (!waiting_.empty() && (waiting_.front().since < limit || bytes_ > kMostBytes))

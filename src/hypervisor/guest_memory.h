@@ -63,6 +63,12 @@ class GuestMemory {
   virtual uint32_t pages() const = 0;
   // How many of those the guest itself can see. The rest follow them, and are its hypervisor's.
   virtual uint32_t ram_pages() const { return pages(); }
+  // The last so many stand for the blocks of its disk, and hold no frames. A block that is still
+  // its base's maps the zero frame, and any other is private.
+  virtual uint32_t disk_pages() const { return 0; }
+  uint32_t memory_pages() const { return pages() - disk_pages(); }
+  // Why one of those could not be read or written, since the last call.
+  virtual Status take_disk_failure() { return ok(); }
   // The kernel maps its shared frames, and not a table of ours. So it needs a *mapping* wherever
   // its frames stop keeping step with its pages, and takes no other shared frames once it has run.
   virtual bool mapped_by_kernel() const { return false; }
@@ -120,6 +126,11 @@ class GuestMemory {
   // Forgets pages, and returns the way to give them their bytes. They land write-protected.
   virtual Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
                                                       Reservation& reservation) = 0;
+  // The same for pages that `lay_out` has made private, and that nothing has touched since.
+  virtual Result<std::unique_ptr<PageWriter>> install_first(std::span<const PageNumber> pages,
+                                                            Reservation& reservation) {
+    return install(pages, reservation);
+  }
   // In place of `install`, and before `map`: makes a page private in a frame that has its bytes
   // already, and that no page maps. False if it keeps no private pages in frames.
   virtual bool adopt(PageNumber /*page*/, FrameId /*frame*/) REQUIRES(frames_lock) { return false; }

@@ -52,19 +52,22 @@ bool Exporter::survey_some() {
 
 void Exporter::send_offer() {
   sender_.describe(offer_);
+  copies_ahead_ &= std::ranges::none_of(offer_.guests(), &wire::Offer::Guest::mappings);
   offer_.set_wants_bases(compresses_);
   if (compresses_) sender_.packer().differ().offer_bases(group_, offer_);
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
     vm.sample(source_.now());  // It may have begun to run since the host last looked.
-    guests_[guest].private_pages = pages_left(guest);
-    guests_[guest].once_shared = vm.memory().pages() - pages_left(guest) + vm.splits();
-    situation_.guests[guest].pages = vm.memory().pages();
+    const uint32_t blocks = offer_.guests(static_cast<int>(guest)).disk().written_pages();
+    guests_[guest].private_pages = pages_left(guest) - blocks;
+    guests_[guest].once_shared =
+        vm.memory().memory_pages() + blocks - pages_left(guest) + vm.splits();
+    situation_.guests[guest].pages = vm.memory().memory_pages() + blocks;
     situation_.heavy |= vm.heavy();
     *offer_.add_growth() = growth(guest);
     offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
-  situation_.footprint = sender_.footprint();
+  situation_.footprint = sender_.footprint() + written_blocks(offer_);
   situation_.max_stall = max_stall();
   if (!group_.lendable() ||
       policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0) {
@@ -97,6 +100,7 @@ Status Exporter::accept(const wire::Accept& accept) {
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
   const Instant now = source_.now();
   sender_.settle_up_to(heartbeat.stamps_settled());
+  sent_pages().settle_up_to(sender_.stamps_settled());
   if (in<SendingMaps>()) source_.wake(Duty::kSendBulk);  // More guests may have their tables.
   if (heartbeat.link_proven()) source_.prove_link();
   guests_slowed_ = heartbeat.tally().guests_slowed();
@@ -107,11 +111,14 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
                       .round_trip = source_.round_trip()},
                      now);
   const bool sending = in<SendingMaps, Copying>() && !paused_ && sender_.frames_left() > 0;
-  if (sending || in<Probing>()) {
-    const uint64_t spared =
-        std::min(heartbeat.bytes_spared(), sender_.packer().differ().bytes_spared());
-    gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()) + spared,
-                     source_.round_trip(), now);
+  const uint64_t delivered =
+      std::min(heartbeat.bytes_received(), source_.bytes_sent()) +
+      std::min(heartbeat.bytes_spared(), sender_.packer().differ().bytes_spared());
+  const bool had_work = !std::exchange(has_run_dry_, ran_dry_);
+  if ((sending && had_work) || in<Probing>()) {
+    gauge_.delivered(delivered, source_.round_trip(), now);
+  } else {
+    gauge_.pass_over(delivered, now);
   }
   if (!sending || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();
   policy::GrowthWatch::Progress progress{sender_.frames_left(), gauge_.pages_per_s()};
@@ -123,18 +130,26 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
 void Exporter::fill(wire::Heartbeat& heartbeat) {
   heartbeat.set_stamps_settled(sender_.stamps_settled());
   heartbeat.set_max_stall_us(max_stall() / 1us);
+  if (in<SendingMaps, Copying>()) {
+    heartbeat.set_frames_left(sender_.frames_left());
+    heartbeat.set_pages_per_s(static_cast<uint32_t>(gauge_.pages_per_s()));
+  }
   heartbeat.set_return_pages_per_s(static_cast<uint32_t>(situation_.back.pages_per_s));
   const bool more_to_lend = in<Copying>() && linked() &&
                             policy::loans(situation_) != policy::Loans::kNone &&
                             !situation_.at(policy::Place::kHome).empty();
   if (!more_to_lend) return;
-  heartbeat.set_padding_pages(return_gauge_.probe(writes_per_s(situation_.guests.all()),
-                                                  gauge_.pages_per_s(), source_.now()));
+  // However slow the way there has seemed, a way back that seems starved is tried again.
+  const double worth_having =
+      std::max(gauge_.pages_per_s(), 2 * policy::least_way_back(situation_));
+  heartbeat.set_padding_pages(
+      return_gauge_.probe(writes_per_s(situation_.guests.all()), worth_having, source_.now()));
 }
 
 void Exporter::resume(const wire::Resumed& resumed) {
   if (in<Offering>() && !resumed.offered()) *source_.send().mutable_offer() = offer_;
   sender_.resume(resumed);
+  sent_pages().distrust_up_to(sender_.stamps_settled());
   situation_.shares_left = sender_.shares_left();
   fetched_.clear();
   gauge_.start_again();
@@ -169,6 +184,11 @@ void Exporter::harvest(policy::Staging staging) {
   send_stale();
 }
 
+// An idle link is the host's doing only if there is something to send.
+void Exporter::note_use_of_link(bool busy) {
+  if (in<SendingMaps, Copying>() && linked() && !ran_dry_) gauge_.note_use(busy);
+}
+
 // In a crowd, those that write less than a page in a tick take turns, unless they are rationed.
 bool Exporter::looks_at(GuestIndex guest) const {
   return rota_.is_turn_of(guest) || throttle_ ||
@@ -182,7 +202,7 @@ void Exporter::measure(policy::Staging staging) {
   received_.sample(source_.bytes_received(), now);
   dirty_rate_.sample(sender_.counts().pages_dirtied, now);
   const Duration last_watched = std::exchange(situation_.watched, now - *watching_since_);
-  situation_.link = {gauge_.pages_per_s()};
+  situation_.link = {gauge_.pages_per_s(), gauge_.busy_share()};
   situation_.back = return_gauge_.figures(gauge_.pages_per_s());
   situation_.staging = staging;
   situation_.round_trip = source_.round_trip();
@@ -199,6 +219,7 @@ void Exporter::measure(policy::Staging staging) {
     policy::GuestFigures& figures = situation_.guests[guest];
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
+    if (figures.backlog == 0 && figures.place != policy::Place::kHome) sent_pages().forget(guest);
     if (lent(guest)) continue;
     meters.writes.sample(vm.memory().pages_dirtied(), now - meters.time_away);
     meters.resends.sample(sender_.backlog(guest).rejoined(), now - meters.time_away);
@@ -303,6 +324,8 @@ void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
 
 bool Exporter::pack_queued(Message& message) {
   const std::shared_ptr<Selection> selection = sender_.packer().take();
+  ran_dry_ = !selection;
+  has_run_dry_ |= ran_dry_;
   if (!selection) return false;
   bool clean = false;
   source_.host().environment().concurrently(
@@ -313,6 +336,7 @@ bool Exporter::pack_queued(Message& message) {
 void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
   for (const policy::PageSource& source : sources) {
     if (const auto* pages = std::get_if<policy::PrivatePages>(&source)) {
+      if (pages->heat > 0) expect_resends(pages->guest);
       batch.add_pages(pages->guest, pages->heat);
       note_backlog(pages->guest);
     } else if (const auto* fault = std::get_if<policy::Fault>(&source)) {
@@ -327,7 +351,14 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
   }
 }
 
+void Exporter::expect_resends(GuestIndex guest) {
+  constexpr double kMostPagesPerS = 250'000;  // On a faster link, copies cost more than bytes.
+  if (compresses_ && !lent(guest) && situation_.link.pages_per_s < kMostPagesPerS)
+    sent_pages().watch(guest);
+}
+
 bool Exporter::may_send_noise(const Message& message) {
+  source_.check_disks();
   if (protocol_.state().facts.trouble) return false;
   // A lent guest would run on it. A live process gives noise only for a page that is out of date.
   for (const wire::Pages& list : message.header.frames().private_pages()) {
@@ -341,13 +372,13 @@ bool Exporter::may_send_noise(const Message& message) {
 }
 
 // What can land while the destination builds its tables and starts the guests.
-policy::PageSources Exporter::early_pages(size_t room) const {
+policy::PageSources Exporter::early_pages(size_t room) {
   policy::PageSources sources;
   if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
   sources.emplace_back(policy::Shares{});
-  const bool has_kernel_maps = std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
-  const uint32_t mapped = copies_ahead_ && !has_kernel_maps ? sender_.guests_mapped() : 0;
-  for (uint32_t guest = 0; guest < mapped && room > 0; ++guest) {
+  const uint32_t mapped = copies_ahead_ ? sender_.guests_mapped() : 0;
+  while (sent_early_ < mapped && pages_left(GuestIndex{sent_early_}) == 0) ++sent_early_;
+  for (uint32_t guest = sent_early_; guest < mapped && room > 0; ++guest) {
     const size_t pages = pages_left(GuestIndex{guest});
     if (pages > 0) sources.emplace_back(policy::PrivatePages{GuestIndex{guest}, 0});
     room -= std::min(room, pages);
@@ -400,7 +431,7 @@ bool Exporter::pack_fetched(Message& message) {
 
 // It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.
 std::string Exporter::obstacle() const {
-  if (situation_.stuck_for < policy::kStuckUntilStopped) return "";
+  if (situation_.stuck_for < policy::Ladder::kStuckUntilStopped) return "";
   const auto rate = [](const RateMeter& meter) {
     return format_bytes(static_cast<uint64_t>(meter.per_second()));
   };
@@ -415,6 +446,7 @@ void Exporter::describe(api::Migration& status) const {
   if (admitted()) status.set_strategy(planner_->strategy(situation_));
   if (!in<Surveying>())
     status.set_footprint_bytes(sender_.footprint() * kPageBytes - status.linked_bytes());
+  status.set_disk_bytes(written_blocks(offer_) * kPageBytes);
   status.set_growth_bytes_per_s(static_cast<uint64_t>(offer_.splits_per_s() * kPageBytes));
   status.set_shared_frames_sent(sender_.counts().shares_sent);
   status.set_private_pages_sent(sender_.counts().pages_sent);

@@ -112,10 +112,15 @@ Status Drain::look_around() {
   const VmNames staying(order_.staying().begin(), order_.staying().end());
   const Locked locked(host_.lock);
   for (const std::string& name : staying) RETURN_IF_ERROR(host_.owned(name).status());
-  group_ = survey(host_.hypervisor, host_.hypervisor.select([&](const Vm& vm) REQUIRES(host_lock) {
+  const auto vms = host_.hypervisor.select([&](const Vm& vm) REQUIRES(host_lock) {
     const bool unsavable = vm.saved || is_quarantined(vm);
     return host_.owned(vm.name()).ok() && !staying.contains(vm.name()) && !(disk_ && unsavable);
-  }));
+  });
+  if (only_saves(order_)) {  // Nothing is placed, and a save has a survey of its own.
+    for (const auto& vm : vms) group_.add_guests()->set_name(vm->name());
+  } else {
+    group_ = survey(host_.hypervisor, vms);
+  }
   waiting_ = names_in(group_);
   if (order_.deadline_ms() > 0) punctuality_.emplace(order_, group_, *site_, legs_.ordered_at());
   return ok();

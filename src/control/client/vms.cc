@@ -42,13 +42,18 @@ std::vector<records::Vm> records_of(const std::vector<Sighting>& sightings) {
   return records;
 }
 
-Result<Vms> to_vms(const Client& client, const Result<std::vector<Sighting>>& sightings) {
+Result<Vms> to_vms(const Client& client, Result<std::vector<Sighting>> sightings) {
   if (!sightings.ok()) return sightings.status();
-  ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), records_of(*sightings)));
-  Vms vms;
-  for (const Sighting& sighting : *sightings) {
-    const Labels& own = labels.at(sighting.record.name());
-    vms.emplace_back(sighting.vm).mutable_labels()->insert(own.begin(), own.end());
+  std::vector<records::Vm> records(sightings->size());
+  Vms vms(sightings->size());
+  for (size_t i = 0; Sighting & sighting : *sightings) {
+    records[i].Swap(&sighting.record);
+    vms[i++].Swap(&sighting.vm);
+  }
+  ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), records));
+  for (size_t i = 0; i < vms.size(); ++i) {
+    const Labels& own = labels.at(records[i].name());
+    if (!own.empty()) vms[i].mutable_labels()->insert(own.begin(), own.end());
   }
   return vms;
 }
@@ -115,13 +120,6 @@ Status take_back(uint64_t id, bool paused, const Vms& before, const Orders& orde
   if (doubtful.empty()) return failure;
   return error(Code::kUnavailable, "{}; {} may have been {} all the same, so see `caravan vm list`",
                message_of(failure), absl::StrJoin(doubtful, ", "), paused ? "paused" : "resumed");
-}
-
-Status check_in_reach(const api::Vm& vm) {
-  RETURN_IF_ERROR(check_not_migrating(vm));
-  if (vm.state() != api::Vm::LOST && vm.state() != api::Vm::UNKNOWN) return ok();
-  return error(Code::kFailedPrecondition, "VM {} is {} ({}): see `caravan host show {}`", vm.name(),
-               vm.state() == api::Vm::LOST ? "lost" : "in an unknown state", vm.note(), vm.host());
 }
 
 Uids uids_of(const Names& names, const std::vector<Sighting>& sightings) {
@@ -343,6 +341,13 @@ Status check_not_migrating(const api::Vm& vm) {
   return error(Code::kFailedPrecondition,
                "VM {0} is in migration {1}: wait for it, or run `caravan migration cancel {1}`",
                vm.name(), vm.migration());
+}
+
+Status check_in_reach(const api::Vm& vm) {
+  RETURN_IF_ERROR(check_not_migrating(vm));
+  if (vm.state() != api::Vm::LOST && vm.state() != api::Vm::UNKNOWN) return ok();
+  return error(Code::kFailedPrecondition, "VM {} is {} ({}): see `caravan host show {}`", vm.name(),
+               vm.state() == api::Vm::LOST ? "lost" : "in an unknown state", vm.note(), vm.host());
 }
 
 Result<AgentClient> owner_of(const Client& client, const std::string& vm) {

@@ -23,6 +23,19 @@ void describe_save(const SaveNote& note, api::Vm& description) {
   description.set_has_save(true);
 }
 
+void describe_power(const Vm& vm, api::Vm& description) {
+  if (vm.powered_off()) {
+    description.set_state(api::Vm::STOPPED);
+  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFull) {
+    description.set_state(api::Vm::PAUSED);
+    description.set_note(
+        "its host's disk is full, and it goes on once the state folder has room; if that folder "
+        "has been replaced, restart the agent");
+  } else if (vm.disk()->trouble() == GuestDisk::Trouble::kFailed) {
+    description.set_note("its host's disk has lost writes; mend that, and `caravan vm reboot` it");
+  }
+}
+
 api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) REQUIRES(host_lock) {
   api::Vm description;
   description.set_name(vm.name());
@@ -38,6 +51,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
     description.set_state(api::Vm::UNKNOWN);
     description.set_note("its memory is whole, and it waits for a process; see its agent's log");
   }
+  if (vm.disk() != nullptr) describe_power(vm, description);
   if (vm.saved) describe_save(*vm.saved, description);
   if (is_quarantined(vm) || vm.activity == Activity::kReviving) {
     description.set_state(api::Vm::UNKNOWN);
@@ -110,24 +124,26 @@ api::Host describe_host(const Host& host) {
   description.set_frames_idle(host.hypervisor.idle_frames());
   description.set_store_path(
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
-  description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
   description.set_vms_lost(host.vms_lost);
-  const auto count = [&](Standing standing) REQUIRES(host_lock) {
-    return host.hypervisor
-        .select([&](const Vm& vm) REQUIRES(host_lock) {
-          return vm.metadata().standing == standing && !is_quarantined(vm) && !vm.saved;
-        })
-        .size();
-  };
-  description.set_vms_in_doubt(count(Standing::kInDoubt));
-  description.set_vms_arriving(count(Standing::kArriving) + count(Standing::kInDoubt));
-  description.set_vms(host.hypervisor.vms().size() - description.vms_arriving());
-  for (const auto& vm : host.hypervisor.select(is_quarantined))
-    description.add_vms_set_aside(vm->name());
+  uint32_t waiting = 0;
+  uint32_t in_doubt = 0;
+  uint32_t arriving = 0;
   for (const auto& [name, vm] : host.hypervisor.vms()) {
+    const Standing standing = vm->metadata().standing;
+    if (vm->waiting_for_memory()) ++waiting;
+    if (is_quarantined(*vm)) {
+      description.add_vms_set_aside(name);
+    } else if (!vm->saved) {
+      if (standing == Standing::kInDoubt) ++in_doubt;
+      if (standing == Standing::kArriving) ++arriving;
+    }
     if (!vm->is<copy_state::Saved>())
-      description.set_vm_pages(description.vm_pages() + vm->memory().pages());
+      description.set_vm_pages(description.vm_pages() + vm->memory().memory_pages());
   }
+  description.set_vms_waiting_for_memory(waiting);
+  description.set_vms_in_doubt(in_doubt);
+  description.set_vms_arriving(arriving + in_doubt);
+  description.set_vms(host.hypervisor.vms().size() - description.vms_arriving());
   description.set_pid(::getpid());
   return description;
 }
@@ -160,8 +176,17 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
       unborn.set_note("it is being created");
     }
   }
-  if (names.names().empty()) {
-    for (const auto& [name, vm] : host.hypervisor.vms()) add(name);
+  // A crowd takes turns with others at the lock. A list that is empty was so at one instant.
+  constexpr int kVmsInATurn = 64;
+  const auto& all = host.hypervisor.vms();
+  int turn_ends_at = kVmsInATurn;
+  for (auto next = names.names().empty() ? all.begin() : all.end(); next != all.end();) {
+    const std::string name = next++->first;
+    add(name);
+    if (list.vms_size() < turn_ends_at) continue;
+    turn_ends_at += kVmsInATurn;
+    host.lock.yield();
+    next = all.upper_bound(name);
   }
   if (names.names_size() == 1 && list.vms_size() == 1)
     *list.mutable_copy() = describe_copy(*host.hypervisor.find(names.names(0)));

@@ -75,6 +75,10 @@ What each place counts as evidence did not change, and neither did the ways in w
 A destination whose commit had won showed its own address for a VM, which closed every connection until the takeover.
 It now shows none, and the command asks the source.
 
+The simulator then found a destination that called a committed migration aborted. The source's first dial had been held
+up until a later one had carried the whole migration, and a first dial was always taken for a new offer. It is now
+looked up among the commits like any other.
+
 ## What is left
 
 - A plan does not know which hosts can run a QEMU guest. Admission refuses, and the drain goes on.

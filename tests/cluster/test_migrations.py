@@ -36,6 +36,9 @@ def test_json_has_the_fields_of_the_interface(cluster, herd, mode):
     status = cluster.cli(*DRAIN, *mode)
     of_the_host = ("source_empty", "remaining_vms", "inbound_migrations", "lost_vms")
     assert [status.pop(field) for field in of_the_host] == [True, [], [], []]
+    of_the_order = ("candidates", "split", "saves", "saved_vms")
+    assert [status.pop(field) for field in of_the_order] == [[], [], [], []]
+    assert status.pop("groups") == [status]
     assert cluster.migration(status["id"]) == status
     assert cluster.cli("migration", "list") == [status | {"timeline": ANY}]
     assert (status["state"], status["source"], status["destination"]) == ("committed", "a", "b")

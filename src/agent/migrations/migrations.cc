@@ -372,7 +372,12 @@ void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link
 
 // What to tell a source that dials again for a migration that is not under way here.
 std::optional<Inbound::Ending> Migrations::ending_of(const wire::Hello& hello) const {
-  if (hello.attempt() == 0) return std::nullopt;
+  // A first dial can arrive after a later one has carried the whole migration.
+  const auto is_its_commit = [&](const api::Migration& status) {
+    return status.id() == hello.migration() && status.state() == api::Migration::COMMITTED;
+  };
+  if (hello.attempt() == 0 && std::ranges::none_of(history().latest, is_its_commit))
+    return std::nullopt;
   if (const std::optional<protocol::Abort> last_word = last_word_for(hello))
     return {{last_word->reason, last_word}};
   bool is_news = hello.first_link();

@@ -137,3 +137,13 @@ These are processor seconds of one run each, on a busy machine.
 
 Two thirds of a unit is the parsing of headers. The vectors of variants in `protocol/events.h` cost 2 s in every unit that includes it. Nothing was changed.
 Unity builds would share that work, but names in the files' anonymous namespaces collide.
+
+## A count that depended on the neighbours
+
+`test_nor_does_it_ask_the_kernel_about_each_of_those_vms` passed in one whole run of ea7c623e and failed in the next, with 69 questions where it allows 59.
+The test was right. A starting agent asked the kernel about every guest on the machine, but skipped a question wherever two guests' inodes had consecutive numbers. That depended on what else was making files.
+The agent now asks only about guests that hold a lock in which it is interested, and the test also demands that no question names an inode.
+
+To look for more of that kind, the first 750 cluster tests of 7906e56e ran once at loads of 90 to 200. One failed, at a load of 156: `test_a_timeout_does_not_wait_for_etcd` waited over 5 s for its command to end. We did not find the cause, and changed nothing.
+At a load of over 200, `GrpcSecurityTest.ServesOperatorsAtOnce` and `OwnershipTest.TheLargestGroupHasOneOwnerThroughoutItsTransferAndCanBeTakenBack/Etcd` each failed once, the second by a call's deadline.
+Workers that are pinned to cores of their own have not been tried.

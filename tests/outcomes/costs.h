@@ -12,6 +12,8 @@ namespace caravan::sim {
 struct Prices {
   Duration start = 500us;  // Of a guest's process. They start one after another.
   // These take a host's lock, and so hold up each other.
+  Duration message = 5us;  // Of pages.
+  Duration page = 500ns;   // All of a host's streams together carry 60 Gbit/s.
   Duration handover = 100us;
   Duration checkpoint = 10us;
   Duration checkpoint_page = 2us;
@@ -19,6 +21,8 @@ struct Prices {
   Duration loan_drag = 2ns;
   // An audit keeps the host's workers for this long, for each of its guest's pages.
   Duration audited_page = 30ns;
+  // Where other work has the processors, all of these take so many times as long.
+  int slowness = 1;
 };
 
 // Makes the hosts' threads take the time that their work would. It must last as long as the World.

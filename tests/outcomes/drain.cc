@@ -255,7 +255,7 @@ Result<Figures> Trial::run() {
   }
   ASSIGN_OR_RETURN(const Move* const move,
                    migrate(source_, destination_, staying_, drain_.options, /*drain=*/true));
-  costs_.emplace(source_, destination_, *move);
+  costs_.emplace(source_, destination_, *move, Prices{.slowness = drain_.slowness});
   follow(*move);
   figures_.ended = move->ending.has_value();
   figures_.work_kept = least_work_kept(world_.scheduler.now() - began);

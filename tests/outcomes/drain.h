@@ -3,7 +3,7 @@
 // Runs one drain in simulated time, and gives the figures that `caravan bench` gives for a real
 // one. Agents and guests are the real code, and the oracle watches as it does any seed.
 //
-// Computing takes only the time that costs.h charges for each guest, and of TCP there are only its
+// Computing takes only the time that costs.h charges for pages and guests, and of TCP there are only its
 // queues: no loss, no slow start, no window. So these figures judge the policy, and say nothing of
 // the transport.
 
@@ -39,6 +39,7 @@ struct Drain {
   api::MigrationOptions options;
   Clients clients;
   Load load;
+  int slowness = 1;  // Of both hosts, throughout: see Prices.
   // What the source has free as the drain begins, if that is less than the scenario leaves it.
   std::optional<uint64_t> source_free_bytes;
   uint64_t seed = 1;         // For the timing of threads and clients.

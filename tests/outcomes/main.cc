@@ -30,6 +30,7 @@ struct Flags {
   size_t largest_packet = SIZE_MAX;
   std::string max_stall = "50ms";
   std::string source_free;
+  int slowness = 1;
   uint32_t count = 0;
   bool roomy = false;
   bool commit_each = false;
@@ -59,7 +60,7 @@ Result<api::MigrationOptions::Mode> parse_mode(const std::string& text) {
 }
 
 Result<Drain> describe(const Flags& flags) {
-  Drain drain{.seed = flags.seed, .trace = flags.trace};
+  Drain drain{.slowness = flags.slowness, .seed = flags.seed, .trace = flags.trace};
   ASSIGN_OR_RETURN(const double scale, parse_scale(flags.scale));
   ASSIGN_OR_RETURN(drain.scenario, load_scenario(flags.scenario, {scale, flags.seed}));
   for (GuestSet& set : drain.scenario.sets) set.count = flags.count > 0 ? flags.count : set.count;
@@ -164,11 +165,12 @@ int main(int argc, char** argv) {
   app.add_option("--count", flags.count, "How many guests each set has instead");
   app.add_option("--mbit", flags.rates, "The link's rate, or each way's, as in 1000/400");
   app.add_option("--rtt", flags.round_trip, "The round trip");
-  // This and --load, --largest-packet, --bandwidth, --timeout and --source-free each hinder the
+  // This and --load, --slow, --largest-packet, --bandwidth, --timeout and --source-free each hinder the
   // drain, and have no gain to measure. They are off so that the usual figure is that of a clear
   // link. Turn them on to reproduce a hard case. See journal/policy.md and journal/endings.md.
   app.add_option("--at", flags.changes, "A change of rates: 1s=1000/2, 2s=cut or 2s=cut+etcd");
   app.add_option("--load", flags.load, "When other work starves both hosts, such as 2s-20s");
+  app.add_option("--slow", flags.slowness, "How many times as long the hosts take for any work");
   app.add_option("--mode", flags.mode, "auto, precopy, postcopy or relay");
   app.add_option("--largest-packet", flags.largest_packet, "The path drops larger ones");
   app.add_option("--bandwidth", flags.bandwidth, "The drain's own limit, such as 10mbit");

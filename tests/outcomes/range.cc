@@ -257,7 +257,39 @@ Result<Draw> draw_crowd(uint64_t seed) {
   return draw;
 }
 
-Result<Draw> draw_any(uint64_t seed) { return seed % 3 == 0 ? draw_crowd(seed) : draw_drain(seed); }
+// Most of their pages are zeros, which cost tables and audits, but no memory here.
+Result<Draw> draw_giants(uint64_t seed) {
+  Dice dice(seed);
+  const Outline outline{dice.between(1, 4), dice.scale(100, kFastestMbit), dice.scale(50us, 10ms),
+                        kMostPages * dice.real(1, 2)};
+  const double link_pages = outline.mbit * kPagesPerMbit;
+  const double writes_per_s = std::min(dice.scale(0.01, 1) * link_pages, kMostWrites / 100);
+  const double pages = dice.scale(16, 128) * kMiB / kPageBytes;
+  const double seconds = outline.likely_seconds();
+  const Duration think_time =
+      std::max(from_seconds(outline.guests * seconds / kMostRequests), dice.scale(50us, 5ms));
+  const int slowness = dice.one_of({1, 1, 10, 100});
+  const int write_bytes = dice.one_of({64, 4096});
+  Draw draw{{.weather = {{outline.mbit, outline.mbit}, outline.round_trip},
+             .clients = {think_time},
+             .slowness = slowness,
+             .seed = seed},
+            fmt::format("[[template]]\nname = 'db'\nsize = '{}KiB'\nzero_fraction = 0.95\n"
+                        "[[guests]]\nname = 'db'\ntemplate = 'db'\ncount = {}\n"
+                        "private_fraction = {:.3f}\nwrites_per_s = {:.1f}\nwrite_bytes = {}\n"
+                        "reads_per_s = 100\nburst = {{every_s = {:.3f}, for_s = {:.3f}, factor = 4}}\n",
+                        4 * static_cast<uint64_t>(pages), outline.guests,
+                        std::min(0.8, outline.pages / outline.guests / pages),
+                        writes_per_s / outline.guests, write_bytes, seconds / 2, seconds / 10)};
+  ASSIGN_OR_RETURN(draw.drain.scenario, parse_scenario(draw.scenario, {1, seed}));
+  draw.conditions = fmt::format("giants, on hosts {} times as slow: {}", slowness,
+                                describe(draw.drain, outline, writes_per_s / link_pages));
+  return draw;
+}
+
+Result<Draw> draw_any(uint64_t seed) {
+  return seed % 3 == 0 ? draw_crowd(seed) : seed % 10 == 7 ? draw_giants(seed) : draw_drain(seed);
+}
 
 Survey survey_range(Drawer drawer, uint64_t first_seed, uint64_t draws, unsigned jobs) {
   using Counter = std::atomic<uint64_t>;

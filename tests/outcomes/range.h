@@ -23,7 +23,9 @@ Result<Draw> draw_drain(uint64_t seed);
 // Many forks, some of them nested, of which a few do most of the writing. The link is inside the
 // target, up to its fastest.
 Result<Draw> draw_crowd(uint64_t seed);
-// A crowd for every third seed.
+// A few large guests that write in bursts, with busy clients, on hosts that may be starved.
+Result<Draw> draw_giants(uint64_t seed);
+// A crowd for every third seed, and giants for every tenth of the others.
 Result<Draw> draw_any(uint64_t seed);
 using Drawer = Result<Draw> (*)(uint64_t seed);
 

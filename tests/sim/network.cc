@@ -109,6 +109,16 @@ void Circuit::End::wake(Lane lane) {
   if (!std::exchange(wanted[raw(lane)], true)) senders[raw(lane)].wake_one();
 }
 
+Carrier::Bottleneck Circuit::End::bottleneck() const {
+  const Wire& wire = *side.outgoing;
+  const auto full = [&](const Pipe& pipe) {
+    return &pipe.from == this && (cut(pipe) || pipe.queue.size() >= kQueuedWindowMessages);
+  };
+  const bool idle = wire.queues && wire.busy_until <= circuit.scheduler_.now() &&
+                    std::ranges::none_of(circuit.pipes_, full);
+  return idle ? Bottleneck::kSender : Bottleneck::kPath;
+}
+
 bool Circuit::End::cut_off() const {
   const Time now = circuit.scheduler_.now();
   if (circuit.source_.side.outgoing->cuts + circuit.destination_.side.outgoing->cuts == 0) {

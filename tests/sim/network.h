@@ -107,6 +107,7 @@ class Circuit {
     void start(Ports given) override;
     void wake(Lane lane) override;
     void set_bandwidth(uint64_t bits_per_s) override { circuit.bandwidth_bits_per_s_ = bits_per_s; }
+    Bottleneck bottleneck() const override;
     bool cut_off() const override;
     void close() override;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "migration/protocol/timing.h"
+#include "base/xx.h"  // XX
 
 namespace caravan::policy {
 
@@ -43,14 +44,16 @@ void LinkGauge::look_for_surge(Duration round_trip, Instant now) {
 }
 
 // Ticks are counted and not timed, so that a host which has stood still once is not called slow.
+// But those of a starved host are few, so the share falls by a tenth with each.
 void LinkGauge::note_use(bool busy) {
-  busy_share_ +=
-      ((busy ? 1 : 0) - busy_share_) * to_seconds(kTickInterval) / to_seconds(kRateWindow);
+  constexpr double kLeastShare = 0.001;
+  busy_share_ = std::max(0.9 * busy_share_ + (busy ? 0.1 : 0), kLeastShare);
 }
 
 double LinkGauge::proven_pages_per_s() const {
   const double shown = std::max(bytes_per_s_.value_or(early_bytes_per_s_), surge_bytes_per_s_);
-  const double while_busy = shown / kPageBytes / std::max(busy_share_, 1.0 / kMostBatchPages);
+  const double while_busy = shown / kPageBytes / busy_share_;
+  if (X("NOUSE", 0)) return shown / kPageBytes;  // XX
   const auto limit = static_cast<double>(bandwidth_bits_per_s_);
   return limit > 0 ? std::max(std::min(to_pages(limit), while_busy), shown / kPageBytes)
                    : while_busy;

@@ -41,6 +41,29 @@ TEST(LinkGauge, ForgetsASlowStartAtOnceButIsNotFooledByLateHeartbeats) {
   EXPECT_NEAR(gauge.pages_per_s(), 500'000, 1);
 }
 
+TEST(LinkGauge, TakesNoSlowHostForASlowLink) {
+  const struct {
+    const char* what;
+    int busy_in_ten;
+    uint64_t limit_pages_per_s;
+    double proven;
+  } kCases[] = {
+      {"a slow link", 10, 0, 1000},
+      {"a link that waits half of the time", 5, 0, 2000},
+      {"one that always does", 0, 0, 1'000'000},
+      {"the operator's limit", 0, 5000, 5000},
+  };
+  for (const auto& [what, busy_in_ten, limit_pages_per_s, proven] : kCases) {
+    LinkGauge gauge(limit_pages_per_s * kPageBytes * 8);
+    for (int tick = 0; tick < 500; ++tick) {
+      gauge.delivered(kPageBytes * 10 * tick, 1ms, Instant(1s + tick * 10ms));
+      gauge.note_use(tick * busy_in_ten % 10 < busy_in_ten);
+    }
+    EXPECT_NEAR(gauge.pages_per_s(), 1000, 1) << what;
+    EXPECT_NEAR(gauge.proven_pages_per_s(), proven, proven / 5) << what;
+  }
+}
+
 TEST(LinkGauge, TakesNoBurstOnASlowLinkForAChange) {
   LinkGauge gauge(/*bandwidth_bits_per_s=*/0);
   for (int tick = 0; tick < 20'000; ++tick) {

@@ -47,10 +47,11 @@ Guests WavePlanner::review(const Situation& now) {
 
   // Cold pages must go in any case. But a host that is short of processors sends them no faster
   // than the guests allow.
-  const bool judged =
-      !wave_.has_cold_pages(now) || (short_of_processors(now) && ladder_.step() < Step::kSlower);
-  const bool setback = !wave_.empty() && judged && now.may_hand_over &&
-                       wave_.set_back(now, frames_of(now, wave_.guests()));
+  const bool judged = wave_.has_cold_pages(now)
+                          ? short_of_processors(now) && ladder_.step() < Step::kSlower
+                          : now.may_hand_over;
+  const bool setback =
+      !wave_.empty() && judged && wave_.set_back(now, frames_of(now, wave_.guests()));
   set_back_ |= setback;
   ladder_.review(now, {.diverges = setback && must_converge(now),
                        .loan_failed = last_wave_left_ &&

@@ -169,6 +169,40 @@ TEST(WavePlanner, KeepsACrowdAtHomeOnceTheLinkProvesFasterThanItsLoansWouldAllow
   EXPECT_FALSE(loans_drag(now, 900'000));
 }
 
+TEST(WavePlanner, KeepsGuestsAtHomeAndSlowsThemOnlyIfTheCopyLacksAProcessor) {
+  const struct {
+    const char* what;
+    LinkFigures link;
+    bool starved;
+  } kCases[] = {
+      {"a slow link", {10'000, 1}, false},
+      {"a slow host", {10'000, 0.05}, true},
+      {"a link that is faster than a sound host", {500'000, 0.05}, false},
+  };
+  for (const auto& [what, link, starved] : kCases) {
+    Situation now = situation({writing(9000, 900'000), writing(9000, 900'000)});
+    now.link = link;
+    WavePlanner planner = planner_for(Options::AUTO);
+    for (int review = 0; review < 10; ++review) {  // Cold pages go, and as many are written.
+      EXPECT_EQ(plan(planner, now), Guests{}) << what;
+      now.watched += 300ms;
+      now.pages_sent += 3000;
+    }
+    EXPECT_EQ(planner.mode(), starved ? Options::PRECOPY : Options::RELAY) << what;
+    EXPECT_EQ(planner.ration(now), starved ? std::optional(1000.0) : std::nullopt) << what;
+  }
+}
+
+TEST(WavePlanner, TakesAMessagesPagesInOrderAsTheFirstOfACrowdRunOut) {
+  Situation now = crowd(writing(1, 10), 10'000);
+  WavePlanner planner = planner_for(Options::PRECOPY);
+  plan(planner, now);
+  const auto pages = [](uint32_t guest, int heat) { return PrivatePages{GuestIndex{guest}, heat}; };
+  for (uint32_t guest = 0; guest < 998; ++guest) now.guests[GuestIndex{guest}].by_heat = {0, 1};
+  EXPECT_EQ(planner.next_pages(now, 20), (PageSources{pages(998, 0), pages(999, 0)}));
+  EXPECT_EQ(planner.next_pages(now, 21), (PageSources{pages(998, 0), pages(999, 0), pages(0, 1)}));
+}
+
 TEST(WavePlanner, RecallsACrowdOnlyAfterAsLongAsItTakesToLendIt) {
   Situation now = crowd(lent(10), 100'000);
   now.guests.front() = {.backlog = 25'000, .by_heat = {25'000}};

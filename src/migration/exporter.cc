@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "migration/policy/checkpoints.h"
 #include "migration/policy/wave_planner.h"
+#include "base/xx.h"  // XX
 
 namespace caravan {
 namespace {
@@ -178,6 +179,7 @@ void Exporter::harvest(policy::Staging staging) {
   }
   measure(staging);
   recalls_ = planner_->review(situation_);
+  if (xx::on() && X("PLAN", 0)) { static Instant at; if (source_.now() - at > 500ms) { at = source_.now(); fprintf(xx::log(), "PLAN %.1f link%.0f busy%.2f back%.0f msg%zu mode%d lends%d ration%.0f left%lu stuck%.1f rtt%.1f\n", to_seconds(situation_.watched), situation_.link.pages_per_s, situation_.link.busy_share, situation_.back.pages_per_s, bulk_pages(), (int)planner_->mode(), lends(), planner_->ration(situation_).value_or(0), sender_.frames_left(), to_seconds(situation_.stuck_for), to_milliseconds(source_.latest_round_trip())); } }  // XX
   if (in<Probing>()) return end_dry_run_if_due();
   throttle(protocol_.state().facts.trouble || waiting_ ? std::nullopt
                                                        : planner_->ration(situation_));

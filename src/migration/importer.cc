@@ -7,6 +7,7 @@
 #include "migration/policy/admission.h"
 #include "migration/policy/tuning.h"
 #include "migration/transfer/addresses.h"
+#include "base/xx.h"  // XX
 
 namespace caravan {
 
@@ -54,6 +55,7 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
 }
 
 Status Importer::place_shares(wire::Accept& accept) {
+  XE("dmade");  // XX
   audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
   if (!offer().commit_each()) audit_->put_shares_off();
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
@@ -180,6 +182,7 @@ Status Importer::install_now(std::span<const wire::Map> maps) {
     }
   });
   RETURN_IF_ERROR(explain(installed));
+  if (receiver_->mapped()) XE("dmap");  // XX
   if (receiver_->mapped()) destination_.wake(Duty::kWork);
   announce_if_built();
   for (const wire::Map& map : maps) RETURN_IF_ERROR(note_landed(map.stamp()));

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "migration/codec.h"
+#include "base/xx.h"  // XX
 
 namespace caravan {
 
@@ -171,6 +172,9 @@ void Participant::relinked() {
 void Participant::tell(protocol::Event event) {
   events_.push_back(std::move(event));
   if (events_.size() > 1) return;
+  using namespace protocol;  // XX
+  if (const Event& e = events_.front(); is<Offered, Admitted, Built, Recorded, Leave, Decided, Listed, Word, Answered, Freed>(e) && xx::on()) fprintf(xx::log(), "E %c%s %ld\n", sends_memory() ? 's' : 'd', is<Offered>(e) ? "off" : is<Admitted>(e) ? "adm" : is<Built>(e) ? "blt" : is<Recorded>(e) ? "rec" : is<Leave>(e) ? "lv" : is<Decided>(e) ? "dec" : is<Listed>(e) ? "lst" : is<Word>(e) ? "wrd" : is<Answered>(e) ? "ans" : "frd", xx::ns());  // XX
+  if (const Event& e = events_.front(); is<Paused, Audited, Booted>(e) && xx::on()) fprintf(xx::log(), "E %c%s %ld\n", sends_memory() ? 's' : 'd', is<Paused>(e) ? "pau" : is<Booted>(e) ? "boot" : "aud", xx::ns());  // XX
   for (; !events_.empty(); events_.pop_front()) step(events_.front());
 }
 

@@ -6,6 +6,7 @@
 
 #include "migration/codec.h"
 #include "migration/transfer/addresses.h"
+#include "base/xx.h"  // XX
 
 namespace caravan {
 namespace {
@@ -40,6 +41,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
       lender_(*this, protocol_, order.seed),
       forwarder_(*this, protocol_),
       report_(*this, protocol_, exporter_, lender_, order.status) {
+  XE("begin");  // XX
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
                                                  : policy::kDefaultMaxStall);
 }

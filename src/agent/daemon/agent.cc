@@ -38,6 +38,7 @@
 #include "registry/calls/hosts_service.h"
 #include "registry/calls/ranks.h"
 #include "registry/store/backoff.h"
+#include "base/xx.h"  // XX
 
 namespace caravan {
 namespace {
@@ -180,6 +181,7 @@ Result<Spawner> make_spawner(const AgentOptions& options, const HostClaim& claim
   remember_badge(options, claim.badge());
   ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
   ASSIGN_OR_RETURN(Launcher launcher, Launcher::start());
+  (void)!::nice(-X("NICE", 0));  // XX
   return Spawner{guest_program(), claim, std::move(log), std::move(launcher)};
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/threads.h"
 #include "base/units.h"
+#include "base/xx.h"  // XX
 
 namespace caravan {
 namespace {
@@ -44,6 +45,7 @@ Status plug_in(const Node& node, const Node& peer, double bits_per_s) {
   // A tap holds packets in this queue while its delay line waits for a processor.
   RETURN_IF_ERROR(node.space->run(
       fmt::format("ip link set dev {} mtu 1500 txqueuelen 10000 addrgenmode none", device)));
+  if (X("MTU", 0)) RETURN_IF_ERROR(node.space->run(fmt::format("ip link set dev {} mtu {}", device, X("MTU", 0))));  // XX
   if (bits_per_s > 0) RETURN_IF_ERROR(Network::shape(node, peer, bits_per_s));
   if (bits_per_s > kOneProcessorBitsPerS) RETURN_IF_ERROR(steer_streams(node, device));
   RETURN_IF_ERROR(node.space->run(fmt::format("ip link set dev {} up", device)));

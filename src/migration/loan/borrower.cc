@@ -5,6 +5,7 @@
 #include "migration/policy/checkpoints.h"
 #include "migration/policy/tuning.h"
 #include "migration/transfer/differences.h"
+#include "base/xx.h"  // XX
 
 namespace caravan {
 
@@ -187,7 +188,7 @@ bool Borrower::pack_padding(Message& message) {
 
 bool Borrower::pack_checkpoints(Message& message) {
   // A long line waits less for a few large messages than for many small ones, at any rate.
-  const double credit_pages = std::max(credit_.pages(), 2.0 * static_cast<double>(line_.size()));
+  const double credit_pages = std::max(credit_.pages(), (X("NOLINE", 0) ? 0 : 2.0) * static_cast<double>(line_.size()));
   poll();
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;

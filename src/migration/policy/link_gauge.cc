@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "migration/protocol/timing.h"
+#include "base/xx.h"  // XX
 
 namespace caravan::policy {
 
@@ -62,6 +63,7 @@ void LinkGauge::note_use(bool busy) {
 double LinkGauge::proven_pages_per_s() const {
   const double shown = std::max(bytes_per_s_.value_or(early_bytes_per_s_), surge_bytes_per_s_);
   const double while_busy = shown / kPageBytes / busy_share_;
+  if (X("NOUSE", 0)) return shown / kPageBytes;  // XX
   const auto limit = static_cast<double>(bandwidth_bits_per_s_);
   return limit > 0 ? std::max(std::min(to_pages(limit), while_busy), shown / kPageBytes)
                    : while_busy;

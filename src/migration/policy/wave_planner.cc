@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "migration/policy/tuning.h"
 #include "migration/protocol/timing.h"
+#include "base/xx.h"  // XX
 
 namespace caravan::policy {
 namespace {
@@ -176,7 +177,7 @@ Guests WavePlanner::due(const Situation& now) {
   double ahead = frames_of(now, lacking_);
   for (const GuestIndex guest : ready_) {
     const bool would_wait = (!at_once && ahead > negligible_frames(now)) ||
-                            handovers_ + due.size() >= kMostHandoversInATick;
+                            handovers_ + due.size() >= size_t(X("HAND", kMostHandoversInATick));
     if (now.guests[guest].rests || (lends_ && would_wait)) break;
     ahead += now.guests[guest].backlog;
     due.push_back(guest);

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "base/resources.h"
 #include "base/threads.h"
+#include "base/xx.h"  // XX
 
 namespace caravan {
 
@@ -17,10 +18,12 @@ void NativeLock::acquire(bool background) {
     return !held_ && !(background && urgent_waiters_ > 0) && mutex_.try_lock();
   };
   if (!try_lock()) {
+    XT(hostwait);  // XX
     ++waiters_;
     if (!background) ++urgent_waiters_;
     const Instant give_up = Clock::now() + kSpin;
     while (!try_lock()) {
+      if (X("SPIN", 0) && Clock::now() > give_up - kSpin + X("SPIN", 0) * 1us) { mutex_.lock(); break; }  // XX
       if (Clock::now() < give_up) continue;
       mutex_.lock();
       break;
@@ -40,9 +43,11 @@ void NativeLock::lock_in_background() {
 }
 
 void NativeLock::unlock() {
+  { const long held = (Clock::now() - held_since_).count(); XT(held); xt_held.t -= held; if (held > 8000000 && xx::on()) fprintf(xx::log(), "H %s%d:%ld %ld\n", xx::tname().c_str(), getpid() % 10, held / 1000000, xx::ns()); }  // XX
   std::vector<Wake> wakes = std::exchange(wakes_, {});
   held_ = false;
   mutex_.unlock();
+  XT(wakes);  // XX
   for (Wake& wake : wakes) wake();
 }
 

@@ -52,6 +52,7 @@ bool Exporter::survey_some() {
 
 void Exporter::send_offer() {
   sender_.describe(offer_);
+  copies_ahead_ &= std::ranges::none_of(offer_.guests(), &wire::Offer::Guest::mappings);
   offer_.set_wants_bases(compresses_);
   if (compresses_) sender_.packer().differ().offer_bases(group_, offer_);
   for (const GuestIndex guest : group_.indexes()) {
@@ -110,11 +111,14 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
                       .round_trip = source_.round_trip()},
                      now);
   const bool sending = in<SendingMaps, Copying>() && !paused_ && sender_.frames_left() > 0;
-  if (sending || in<Probing>()) {
-    const uint64_t spared =
-        std::min(heartbeat.bytes_spared(), sender_.packer().differ().bytes_spared());
-    gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()) + spared,
-                     source_.round_trip(), now);
+  const uint64_t delivered =
+      std::min(heartbeat.bytes_received(), source_.bytes_sent()) +
+      std::min(heartbeat.bytes_spared(), sender_.packer().differ().bytes_spared());
+  const bool had_work = !std::exchange(has_run_dry_, ran_dry_);
+  if ((sending && had_work) || in<Probing>()) {
+    gauge_.delivered(delivered, source_.round_trip(), now);
+  } else {
+    gauge_.pass_over(delivered, now);
   }
   if (!sending || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();
   policy::GrowthWatch::Progress progress{sender_.frames_left(), gauge_.pages_per_s()};
@@ -135,8 +139,11 @@ void Exporter::fill(wire::Heartbeat& heartbeat) {
                             policy::loans(situation_) != policy::Loans::kNone &&
                             !situation_.at(policy::Place::kHome).empty();
   if (!more_to_lend) return;
-  heartbeat.set_padding_pages(return_gauge_.probe(writes_per_s(situation_.guests.all()),
-                                                  gauge_.pages_per_s(), source_.now()));
+  // However slow the way there has seemed, a way back that seems starved is tried again.
+  const double worth_having =
+      std::max(gauge_.pages_per_s(), 2 * policy::least_way_back(situation_));
+  heartbeat.set_padding_pages(
+      return_gauge_.probe(writes_per_s(situation_.guests.all()), worth_having, source_.now()));
 }
 
 void Exporter::resume(const wire::Resumed& resumed) {
@@ -177,6 +184,11 @@ void Exporter::harvest(policy::Staging staging) {
   send_stale();
 }
 
+// An idle link is the host's doing only if there is something to send.
+void Exporter::note_use_of_link(bool busy) {
+  if (in<SendingMaps, Copying>() && linked() && !ran_dry_) gauge_.note_use(busy);
+}
+
 // In a crowd, those that write less than a page in a tick take turns, unless they are rationed.
 bool Exporter::looks_at(GuestIndex guest) const {
   return rota_.is_turn_of(guest) || throttle_ ||
@@ -190,7 +202,7 @@ void Exporter::measure(policy::Staging staging) {
   received_.sample(source_.bytes_received(), now);
   dirty_rate_.sample(sender_.counts().pages_dirtied, now);
   const Duration last_watched = std::exchange(situation_.watched, now - *watching_since_);
-  situation_.link = {gauge_.pages_per_s()};
+  situation_.link = {gauge_.pages_per_s(), gauge_.busy_share()};
   situation_.back = return_gauge_.figures(gauge_.pages_per_s());
   situation_.staging = staging;
   situation_.round_trip = source_.round_trip();
@@ -312,6 +324,8 @@ void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
 
 bool Exporter::pack_queued(Message& message) {
   const std::shared_ptr<Selection> selection = sender_.packer().take();
+  ran_dry_ = !selection;
+  has_run_dry_ |= ran_dry_;
   if (!selection) return false;
   bool clean = false;
   source_.host().environment().concurrently(
@@ -358,13 +372,13 @@ bool Exporter::may_send_noise(const Message& message) {
 }
 
 // What can land while the destination builds its tables and starts the guests.
-policy::PageSources Exporter::early_pages(size_t room) const {
+policy::PageSources Exporter::early_pages(size_t room) {
   policy::PageSources sources;
   if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
   sources.emplace_back(policy::Shares{});
-  const bool has_kernel_maps = std::ranges::any_of(offer_.guests(), &wire::Offer::Guest::mappings);
-  const uint32_t mapped = copies_ahead_ && !has_kernel_maps ? sender_.guests_mapped() : 0;
-  for (uint32_t guest = 0; guest < mapped && room > 0; ++guest) {
+  const uint32_t mapped = copies_ahead_ ? sender_.guests_mapped() : 0;
+  while (sent_early_ < mapped && pages_left(GuestIndex{sent_early_}) == 0) ++sent_early_;
+  for (uint32_t guest = sent_early_; guest < mapped && room > 0; ++guest) {
     const size_t pages = pages_left(GuestIndex{guest});
     if (pages > 0) sources.emplace_back(policy::PrivatePages{GuestIndex{guest}, 0});
     room -= std::min(room, pages);
@@ -417,7 +431,7 @@ bool Exporter::pack_fetched(Message& message) {
 
 // It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.
 std::string Exporter::obstacle() const {
-  if (situation_.stuck_for < policy::kStuckUntilStopped) return "";
+  if (situation_.stuck_for < policy::Ladder::kStuckUntilStopped) return "";
   const auto rate = [](const RateMeter& meter) {
     return format_bytes(static_cast<uint64_t>(meter.per_second()));
   };

@@ -337,7 +337,7 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
 
 void Exporter::expect_resends(GuestIndex guest) {
   constexpr double kMostPagesPerS = 250'000;  // On a faster link, copies cost more than bytes.
-  if (compresses_ && !lent(guest) && situation_.link.pages_per_s < kMostPagesPerS)
+  if (!([] { static const bool off = std::getenv("X_NOSENT") != nullptr; return off; }()) && compresses_ && !lent(guest) && situation_.link.pages_per_s < kMostPagesPerS)
     sent_pages().watch(guest);
 }
 

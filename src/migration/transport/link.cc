@@ -219,9 +219,9 @@ Status Link::transmit(const Pump& pump, const Message& message, Compressor* comp
                       bool slow_link) {
   const std::span<const std::byte> plain = message.payload.bytes();
   const Instant began = Clock::now();
-  const int level = slow_link ? effort_.level() : Compressor::kQuickest;
+  const int level = slow_link && !([] { static const bool off = std::getenv("X_LEVEL1") != nullptr; return off; }()) ? effort_.level() : Compressor::kQuickest;
   const auto packed = compressor != nullptr ? compressor->compress(plain, level) : std::nullopt;
-  if (packed && slow_link) effort_.spend(Clock::now() - began);
+  if (packed && slow_link && !([] { static const bool off = std::getenv("X_LEVEL1") != nullptr; return off; }())) effort_.spend(Clock::now() - began);
   const size_t bytes = message.own_bytes() - plain.size() + packed.value_or(plain).size();
   pacer_.charge(bytes, Clock::now());
   bytes_sent_ += bytes;

@@ -234,7 +234,7 @@ void Guest::post_due_writes(PageNumber first) {
   for (const PageNumber page : outlook.pages_written) {
     if (page != first && memory_.is_protected(page)) pages.push_back(page);
   }
-  if (pages.size() < kLeastWritesAhead)
+  if (pages.size() < kLeastWritesAhead || ([] { static const bool off = std::getenv("X_NOBATCH") != nullptr; return off; }()))
     return post(control_.workload_faults, Access::kWrite, {&first, 1});
   owed_until_ = outlook.last_write;
   post(control_.workload_faults, Access::kWriteAhead, pages);

@@ -27,7 +27,9 @@ def test_it_refuses_vms_of_another_layout():
     assert not installs_over(layout - 3)
 
 
-@pytest.mark.parametrize("file", ["packaging/agent.toml", "packaging/operator.toml"])
+@pytest.mark.parametrize(
+    "file", [f"packaging/{name}.toml" for name in ("agent", "etcd", "operator")]
+)
 def test_a_released_file_of_settings_never_changes(file):
     """Even for a comment, dpkg would stop the upgrade to ask wherever the file was filled in."""
     assert (ROOT / file).read_bytes() == (LAST_RELEASE / "../.." / file).read_bytes()

@@ -53,8 +53,9 @@ TEST(Bench, MeasuresAndVerifiesEveryKindOfSharing) {
 TEST(Bench, FailsWhenTheDrainDoesNotEndAsExpected) {
   EXPECT_THAT(message_of(bench(scenario("lumenfield"), {"--timeout=50ms"}).status()),
               HasSubstr("code 1"));
-  EXPECT_THAT(bench(scenario("too-big"), {}).value_or(""),
-              HasSubstr("refused, with no frame sent"));
+  const Result<std::string> refusal = bench(scenario("too-big"), {});
+  ASSERT_EQ(refusal.status(), ok());
+  EXPECT_THAT(*refusal, HasSubstr("refused, with no frame sent"));
 }
 
 }  // namespace

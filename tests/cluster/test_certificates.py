@@ -327,8 +327,14 @@ def test_a_viewer_sees_everything_but_memory_and_changes_nothing(cluster):
     looks = f"""host list, host show a, host check a, template list, vm list, vm show {vm}, events,
         migration list, migration show {id}, migration watch {id}, fleet status,
         fleet list, rule list"""
+
+    def views_at_rest(*command):  # A host notes its link's rate some seconds after a migration.
+        before, viewers, after = (cluster.cli(*command, *who) for who in ((), noc, ()))
+        return before == after and (viewers, after)
+
     for command in looks.split(","):
-        assert cluster.cli(*command.split(), *noc) == cluster.cli(*command.split()), command
+        viewers, operators = wait_until(lambda: views_at_rest(*command.split()), "a steady view")
+        assert viewers == operators, command
 
     before = cluster.inventory()
     orders = f"""host cordon a, drain a --to b, drain a, migrate {vm} --to a, vm resume {vm},

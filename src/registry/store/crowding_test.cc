@@ -50,6 +50,9 @@ class CrowdingTest : public testing::Test,
   }
 
  private:
+  // A destructor would be too late, since the server's threads call this object.
+  void TearDown() override { server_.reset(); }
+
   grpc::Status StreamedCall(grpc::ServerContext* call, Stream* stream) override {
     calls::Request request;
     stream->Read(&request);

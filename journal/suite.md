@@ -147,3 +147,13 @@ The agent now asks only about guests that hold a lock in which it is interested,
 To look for more of that kind, the first 750 cluster tests of 7906e56e ran once at loads of 90 to 200. One failed, at a load of 156: `test_a_timeout_does_not_wait_for_etcd` waited over 5 s for its command to end. We did not find the cause, and changed nothing.
 At a load of over 200, `GrpcSecurityTest.ServesOperatorsAtOnce` and `OwnershipTest.TheLargestGroupHasOneOwnerThroughoutItsTransferAndCanBeTakenBack/Etcd` each failed once, the second by a call's deadline.
 Workers that are pinned to cores of their own have not been tried.
+
+## Three failures by chance
+
+Three tests failed in one whole run of 004da969, having passed before.
+
+| test | cause | mend |
+| --- | --- | --- |
+| `Bench.FailsWhenTheDrainDoesNotEndAsExpected`, under the thread sanitizer | The member died in 8 of 120 runs of that benchmark. The sanitizer could not see that gRPC's queue orders the start of an operation before its event, and reported a race between the two. Any test with a member could have failed so. | `tests/tsan/runtime.cc` shows it that order, tag by tag. Nothing is suppressed. |
+| `CrowdingTest`, under the same | The fixture was its own server, and began to be destroyed while that ran. | The server stops first. |
+| `test_a_viewer_sees_everything_but_memory_and_changes_nothing` | It compared two readings of `host list`. A host notes its link's rate up to 5 s after a migration, which is the likely difference; the log was cut. | The viewer's reading is compared with two equal ones around it. It passed 20 times of 20 under the address sanitizer. |

@@ -6,6 +6,7 @@
 //
 //  1. It is told to ignore the C library calls that those libraries make.
 //  2. It is shown Abseil's locks, which are gRPC's too, and which order what gRPC hands to us.
+//     gRPC's queues of events have none, so it is shown that an operation begins before it ends.
 //  3. exports.map keeps those libraries from calling our instrumented copies of templates.
 //
 // One function of gRPC's own headers is exempt, since it is compiled with our code. It copies the
@@ -16,6 +17,7 @@
 #include <absl/synchronization/mutex.h>
 #include <absl/time/clock.h>
 #include <dlfcn.h>
+#include <grpc/grpc.h>
 #include <sanitizer/tsan_interface.h>
 
 extern "C" const char* __tsan_default_options() {
@@ -42,7 +44,7 @@ race:grpc::internal::CallOpClientRecvStatus::FinishOp
 
 namespace {
 
-// Abseil's own definition of the function that calls this one.
+// The library's own definition of the function that calls this one.
 template <typename Function>
 [[gnu::noinline]] Function* original() {
   Dl_info caller{};
@@ -107,4 +109,32 @@ void absl::CondVar::Wait(Mutex* mutex) {
 bool absl::CondVar::WaitWithDeadline(Mutex* mutex, Time deadline) {
   static auto* const wait = original<bool(CondVar*, Mutex*, Time)>();
   return while_unlocked(mutex, [&] { return wait(this, mutex, deadline); });
+}
+
+// An operation's tag comes back with its event, often on another thread.
+
+grpc_call_error grpc_call_start_batch(grpc_call* call, const grpc_op* operations, size_t count,
+                                      void* tag, void* reserved) {
+  static auto* const start = original<decltype(grpc_call_start_batch)>();
+  __tsan_release(tag);
+  return start(call, operations, count, tag, reserved);
+}
+
+grpc_call_error grpc_server_request_registered_call(grpc_server* server, void* method,
+                                                    grpc_call** call, gpr_timespec* deadline,
+                                                    grpc_metadata_array* metadata,
+                                                    grpc_byte_buffer** payload,
+                                                    grpc_completion_queue* calls_queue,
+                                                    grpc_completion_queue* queue, void* tag) {
+  static auto* const request = original<decltype(grpc_server_request_registered_call)>();
+  __tsan_release(tag);
+  return request(server, method, call, deadline, metadata, payload, calls_queue, queue, tag);
+}
+
+grpc_event grpc_completion_queue_next(grpc_completion_queue* queue, gpr_timespec deadline,
+                                      void* reserved) {
+  static auto* const next = original<decltype(grpc_completion_queue_next)>();
+  const grpc_event event = next(queue, deadline, reserved);
+  if (event.type == GRPC_OP_COMPLETE) __tsan_acquire(event.tag);
+  return event;
 }

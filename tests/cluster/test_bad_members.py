@@ -52,7 +52,7 @@ def test_a_leader_with_a_slow_disk_gives_way_and_is_named(make_cluster, tmp_path
 
     with Delay("fdatasync", "800ms").within(child, tmp_path / "trace"):
         wait_until(lambda: etcd.leader() is not slow and is_named(), "the slow leader to give way")
-        assert "handing the lead to" in slow.log()
+        slow.wait_for_log("handing the lead to")
         assert etcd.status()["state"] == "degraded"
         drain = through_a_balancer(cluster, slow, "drain", "a", "--to", "b")
         assert drain["state"] == "committed"

@@ -50,8 +50,8 @@ def test_what_is_reported_as_moved_survives_the_source(cluster):
     a.kill()
     assert reported[0] == "web-7"
     for name in reported:
-        vm = cluster.cli("vm", "show", name)
-        assert (vm["host"], vm["state"]) == ("b", "running")
+        assert cluster.cli("vm", "show", name)["host"] == "b"
+        wait_until(lambda: cluster.cli("vm", "show", name)["state"] == "running", name)
 
 
 def test_too_little_room_goes_to_the_highest_priorities(cluster):

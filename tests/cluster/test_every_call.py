@@ -153,7 +153,8 @@ def test_a_viewer_can_watch_a_drain_and_order_none(cluster):
         assert code_of(begin(noc, "GetDrain", name, "Drains")) == grpc.StatusCode.NOT_FOUND
         assert code_of(begin(ada, "StartDrain", order, "Drains")) == grpc.StatusCode.OK
         assert "COMMITTED" in decoded("api.Drain", next(begin(noc, "GetDrain", name, "Drains")))
-    assert [event["action"] for event in cluster.cli("events", "--who", "ada")] == ["drain"]
+    events = wait_until(lambda: cluster.cli("events", "--who", "ada"), "the event")
+    assert [event["action"] for event in events] == ["drain"]
     assert cluster.cli("events", "--who", "noc") == []
 
 

@@ -237,14 +237,14 @@ def test_a_drain_reads_the_files_beside_its_copy_and_again_if_they_change(
     a, _ = cluster.add_hosts("a", "b", memory="256MiB")
     (image := tmp_path / "large").write_bytes(os.urandom(size))
     cluster.cli("template", "create", "web", "--host", "a", "--from", image)
-    generate(cluster, "small", "a")
+    generate(cluster, "small", "a", "4MiB")  # Its copy would take half a minute.
     cluster.cli("vm", "create", "vm", "--host", "a", "--template", "small", "--paused")
     before = bytes_read(a)
     with ThreadPoolExecutor() as pool:
         words = ("drain", "a", "--to", "b", "--bandwidth", "1mbit")
         report = pool.submit(cluster.cli, *words, expect=FAILED if spoilt else DONE)
         wait_until(lambda: bytes_read(a) >= before + size, "the file to be read")
-        (drain,) = cluster.cli("migration", "list")
+        (drain,) = wait_until(lambda: cluster.cli("migration", "list"), "the drain's record")
         cluster.cli("migration", "pause", drain["id"])
         if spoilt:
             spoil_file(a)

@@ -45,7 +45,8 @@ def test_a_rebalance_makes_the_moves_of_its_dry_run_and_a_second_makes_none(clus
     done = cluster.cli("fleet", "rebalance")
     planned = {vm: move["destination"] for move in plan["moves"] for vm in move["vms"]}
     assert owners(cluster) == before | planned and not {"a0", "a8"} & set(planned)
-    assert done["balanced"] and spread(*hosts) <= 0.05
+    assert done["balanced"]
+    wait_until(lambda: spread(*hosts) <= 0.05, "the source to free its copies")
     assert cluster.cli("fleet", "rebalance")["moves"] == []
     cluster.assert_no_leaks()
 

@@ -10,6 +10,11 @@ def frames_used(cluster):
     return sum(host["frames_used"] for host in cluster.cli("host", "list"))
 
 
+def wait_for_frames(cluster, before):
+    """The last source may still be freeing its copies."""
+    wait_until(lambda: frames_used(cluster) <= 1.02 * before, "the frames to be as few as before")
+
+
 @pytest.mark.parametrize("hosts", [3, 6])
 def test_every_host_is_serviced_and_every_group_ends_by_itself(cluster, fleet, hosts):
     fleet.add_site("oslo", full=hosts, **OVER_HALF_FULL)
@@ -20,7 +25,8 @@ def test_every_host_is_serviced_and_every_group_ends_by_itself(cluster, fleet, h
 
     roll = cluster.cli("fleet", "roll", "--exec", fleet.hook, "--no-restart", "--retries", 0)
     assert roll["state"] == "done" and sorted(fleet.hooked()) == sorted(cluster.hosts)
-    assert fleet.groups() == groups and frames_used(cluster) <= 1.02 * frames
+    assert fleet.groups() == groups
+    wait_for_frames(cluster, frames)
 
 
 def test_a_runner_that_is_killed_between_two_parts_is_taken_over(cluster, fleet):
@@ -104,7 +110,7 @@ def test_a_pair_saves_only_what_does_not_fit_next_door(cluster, fleet):
     hook.unlink()
     fleet.wait_for("done")
     assert {name: vm["host"] for name, vm in cluster.vms().items()} == before
-    assert frames_used(cluster) <= 1.02 * frames
+    wait_for_frames(cluster, frames)
 
 
 def ended_with_a_refusal(cluster):

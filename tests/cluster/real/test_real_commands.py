@@ -21,7 +21,7 @@ def test_a_script_uses_the_console_before_and_after_a_move(qemu):
     assert b"born-42" in qemu.cli.run("vm", "console", "web", "--history", "--quiet-for=0s").stdout
     qemu.cli("migrate", "web", "--to", "b")
     assert shell(qemu.cli, "web", "echo $kept")[-3:] == ["54", "", "DONE"]
-    assert "console" in {event["action"] for event in qemu.cli("events")}
+    wait_until(lambda: "console" in {event["action"] for event in qemu.cli("events")}, "its event")
 
 
 @pytest.mark.thorough

@@ -45,3 +45,18 @@ The case `authority` of `test_a_host_that_has_lost_a_token_which_it_cannot_work_
 The cost is two more looks through `/proc` as an empty host starts, and that another cluster's abandoned old guest can keep any empty host of its name and IP address waiting.
 
 **What cannot be mended.** An agent that has lost the token twice over, and has another folder, another address and another etcd as well, has nothing in common with its host that a host of another cluster might not have.
+
+## With a new name as well
+
+**How it showed.** A host that got a new name, state folder and address at once was called empty while its older VMs ran. We had taken that for a limit of the design,
+since by every sign it is a second host on the machine. But the question is whether the machine may be switched off, and it may not, whoever's VMs those are.
+
+**The options.**
+
+- Refuse a drain while any other host has VMs on the machine. Every trial cluster and benchmark has several hosts on one.
+- Refuse it while such VMs have no agent. In a trial cluster, one host's dead agent would then fail the drains of all the others.
+- Do that only for hosts that do not listen on loopback, where real ones never do. We chose this.
+
+**The fix.** A guest already bore a mark of its fleet and its address. It now bears one of its fleet alone, unless its host is on loopback. That is one more lock for each cohort of 64 guests.
+VMs that 0.2.0 started lack it until they move. The test is `test_nor_is_one_that_has_a_new_address_as_well`, which fails at 004da969.
+The test that was expected to fail had its hosts on loopback, and went.

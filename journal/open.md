@@ -13,7 +13,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
 1. **A stray member that was restored from a snapshot is followed while all the others are silent.** The test is `test_a_stray_member_that_was_restored_is_not_followed`.
 1. **Members' images from before two changes of their key pass for current,** since a stamp is sealed with two keys ([the entry](bug-old-members-cannot-read-a-seal.md)): `KnownDefect.ImagesFromBeforeTwoChangesOfTheMembersKeyDoNotPassForCurrent`.
-1. **A host that gets a new name, state folder and address at once counts as a second host,** so its drain ignores the older VMs. For VMs that an earlier build started, the name and the folder are enough. The test is `test_a_host_with_a_new_name_folder_and_address_is_not_empty`.
 1. **While a host's agent is stopped, a clone can get its name,** if NAT hides the host's address or it last registered with an earlier build ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). The test is `test_also_if_the_hosts_calls_never_came_from_its_address`.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
 1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). The test is `Arrival.KnownDefectAlsoIfItIsSetBackByLittle`.

@@ -1,13 +1,10 @@
 """Defects of journal/open.md that take a fleet to show. Each test is expected to fail."""
 
-import signal
-
 import test_rivals
 import test_second_copies
 from harness import FAILED, apply_herd, wait_until
 from harness.gate import host_call
 from harness.watched_members import WatchedMembers
-from test_amnesia import create
 from test_fates import reboot
 from test_known_defects import known_defect, promise
 from test_old_disks import flip_a_bit
@@ -24,16 +21,6 @@ def comes_true(condition, within_s):
         return wait_until(condition, "it", within_s)
     except AssertionError:
         return False
-
-
-@known_defect("by every sign that is a second host on the machine")
-def test_a_host_with_a_new_name_folder_and_address_is_not_empty(cluster):
-    a, _ = cluster.add_hosts("a", "b")
-    create(cluster, "vm", "a")
-    a.kill_agent(signal.SIGTERM)
-    cluster.add_host("oslo")
-    drain = cluster.cli("drain", "oslo", "--to", "b", expect=None)
-    promise(not drain["source_empty"], "its machine runs a VM")
 
 
 @known_defect("etcd's database has no checksums, and it has nobody to ask")

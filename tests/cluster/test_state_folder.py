@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import FAILED, GuestClient, free_address, wait_until
+from harness import FAILED, UNSETTLED, GuestClient, free_address, wait_until
 from test_templates import file_of, generate
 
 
@@ -75,6 +75,24 @@ def test_a_host_with_a_new_name_and_a_new_folder_is_not_empty_until_its_vms_have
     a.kill_agent(signal.SIGTERM)
     renamed.start()
     assert cluster.cli("drain", "oslo", "--to", "b")["source_empty"]
+
+
+def test_nor_is_one_that_has_a_new_address_as_well(own_network, cluster):
+    """On loopback that would be a second host, which only plays at being a machine."""
+    for number in (1, 2):
+        own_network.run(f"ip address add 192.0.2.{number} dev lo")
+    a = cluster.add_host("a", address="192.0.2.1:7400")
+    create(cluster)
+    a.kill_agent(signal.SIGTERM)
+    cluster.add_host("oslo", address="192.0.2.2:7400")
+    drain = cluster.cli.run("drain", "oslo", "--to-disk", expect=UNSETTLED)
+    assert "host 'a', whose VM on-a" in drain.stdout.decode() + drain.stderr
+
+    a.start()
+    cluster.cli("vm", "delete", "on-a")
+    wait_until(lambda: not a.followers(), "its process to end")
+    a.kill_agent(signal.SIGTERM)
+    assert cluster.cli("drain", "oslo", "--to-disk")["source_empty"]
 
 
 def test_a_second_agent_is_refused_the_folder(cluster):

@@ -469,7 +469,7 @@ Status run_agent(const AgentOptions& options) {
 
   const bool has_saves = Saves::any_in(*native_save_folder(save_folder_of(options)));
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, has_saves, endings));
-  orphans.claim.set_address(mark_of_address(options));
+  orphans.claim.set_machine(marks_of_machine(options));
   StateFolder state_folder(options, orphans.claim);
   RETURN_IF_ERROR(state_folder.take(search_for(options, endings), !orphans.guests.empty()));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,

@@ -71,9 +71,12 @@ std::vector<std::string> marks_of(const AgentOptions& options) {
   return marks;
 }
 
-std::string mark_of_address(const AgentOptions& options) {
-  if (options.listen.port() == 0) return "";
-  return fmt::format("\n{}\n{}", key_of_authority(options), options.listen.to_string());
+std::vector<std::string> marks_of_machine(const AgentOptions& options) {
+  const std::string fleet = fmt::format("\n{}\n", key_of_authority(options));
+  std::vector<std::string> marks;
+  if (!options.listen.is_loopback()) marks.push_back(fleet);
+  if (options.listen.port() != 0) marks.push_back(fleet + options.listen.to_string());
+  return marks;
 }
 
 Result<std::string> badge_of_guests(const AgentOptions& options, const Search& search) {

@@ -30,8 +30,9 @@ void remember_badge(const AgentOptions& options, const std::string& badge);
 // The host's marks (claim.h): its name and authority's key with its address, and the same with its
 // etcd. No host of another cluster has either, and an agent that comes back keeps at least one.
 std::vector<std::string> marks_of(const AgentOptions& options);
-// The one that does not depend on the host's name. It is empty if the kernel chooses the port.
-std::string mark_of_address(const AgentOptions& options);
+// Those that do not depend on the host's name: its authority's key, alone and with its address.
+// Hosts on loopback only play at being machines, so there the key alone is none.
+std::vector<std::string> marks_of_machine(const AgentOptions& options);
 
 // If the host has none, it follows from its name, authority and network and the folder's path.
 Result<std::string> badge_of_guests(const AgentOptions& options, const Search& search);

@@ -222,7 +222,8 @@ Result<HostClaim::Cohort> HostClaim::make_cohort() const {
   RETURN_IF_ERROR(lock(network, byte));
   for (const std::string& mark : marks_)
     RETURN_IF_ERROR(lock(network, first_byte_of(mark) + tag_of(badge_)));
-  if (!address_.empty()) RETURN_IF_ERROR(lock(network, first_byte_of(address_) + tag_of(badge_)));
+  for (const std::string& mark : machine_)
+    RETURN_IF_ERROR(lock(network, first_byte_of(mark) + tag_of(badge_)));
   cohort.locks.push_back(std::move(network));
   return cohort;
 }
@@ -248,11 +249,15 @@ std::set<HostClaim::Place> HostClaim::places_of_strangers() const {
 
 Result<std::set<HostClaim::Place>> HostClaim::places_of_abandoned() const {
   std::set<Place> places;
-  if (!network_ || address_.empty()) return places;
-  const int64_t first = first_byte_of(address_);
-  ASSIGN_OR_RETURN(const auto marks, find_locks(network_, {{first, first + kHosts}}));
-  for (const int64_t mark : marks) {
-    const int64_t agent = (mark - first) * (1 + kPlaces);
+  if (!network_) return places;
+  std::set<Tag> tags;
+  for (const std::string& mark : machine_) {
+    const int64_t first = first_byte_of(mark);
+    ASSIGN_OR_RETURN(const auto bytes, find_locks(network_, {{first, first + kHosts}}));
+    for (const int64_t byte : bytes) tags.insert(byte - first);
+  }
+  for (const Tag tag : tags) {
+    const int64_t agent = tag * (1 + kPlaces);
     if (agent == agents_byte_) continue;
     ASSIGN_OR_RETURN(const auto bytes, find_locks(network_, {{agent, agent + 1 + kPlaces}}));
     if (std::ranges::count(bytes, agent) > 0) continue;

@@ -67,9 +67,9 @@ class HostClaim {
                                 const Marks& marks);
 
   const std::string& badge() const { return badge_; }
-  // Later guests bear this mark too, which outlasts the host's name and so finds none to adopt.
+  // Later guests bear these marks too, which outlast the host's name and so find none to adopt.
   // Call it before other threads use the claim.
-  void set_address(std::string mark) { address_ = std::move(mark); }
+  void set_machine(Marks marks) { machine_ = std::move(marks); }
   struct Cohort;
   struct Share {
     Fd own;
@@ -82,7 +82,7 @@ class HostClaim {
   Result<bool> shared_beyond(const std::set<Place>& known) const;
   // Those of other hosts' guests that have a share in the state folder.
   std::set<Place> places_of_strangers() const;
-  // Those of the guests that bear the mark of this address, and whose own host has no agent.
+  // Those of the guests that bear a mark of this machine, and whose own host has no agent.
   Result<std::set<Place>> places_of_abandoned() const;
 
  private:
@@ -98,7 +98,7 @@ class HostClaim {
   std::string badge_;
   std::filesystem::path folder_;
   Marks marks_;
-  std::string address_;
+  Marks machine_;
   std::unique_ptr<Cohorts> cohorts_ = std::make_unique<Cohorts>();
   Fd file_;
   Fd network_;  // Empty if it cannot be locked.

@@ -403,14 +403,14 @@ Status check_none_abandoned(const HostClaim& claim) {
   ASSIGN_OR_RETURN(const std::optional<Stranger> found, find_stranger(claim, places, no_other));
   if (found) {
     return error(Code::kFailedPrecondition,
-                 "this agent has the address of host '{0}', whose VM {1} is still on this machine; "
-                 "start its agent under the name {0}, and drain it before you rename it",
+                 "this is also the machine of host '{0}', whose VM {1} is still here; start its "
+                 "agent under the name {0}, and drain it before you rename it",
                  found->host, found->vm);
   }
   if (places.empty()) return ok();
   return error(Code::kInternal,
-               "a host that had this agent's address has left a VM on this machine: it is still "
-               "ending, or is of another user or another namespace of processes");
+               "a host without an agent has left a VM on this machine: it is still ending, or is "
+               "of another user or another namespace of processes");
 }
 
 Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& log) {

@@ -48,7 +48,7 @@ Result<Orphans> find_orphans(const std::string& badge, const Search& search);
 // FAILED_PRECONDITION while a VM of another host has a share in the state folder, or prints to that
 // `log`, or did until the folder was wiped. It looks once.
 Status check_no_strangers(const HostClaim& claim, const std::filesystem::path& log);
-// The same while a VM has no agent, and was started by one of another host at this one's address.
+// The same while a VM has no agent, and another host of the fleet started it on this machine.
 Status check_none_abandoned(const HostClaim& claim);
 
 // Whether an agent or a sweeper may be ending. It keeps its locks and ports until the kernel has

@@ -97,3 +97,14 @@ One flipped bit failed every drain of its host, and nothing said which host was 
 
 A frame whose bit is stuck does not stay mended, and the host says so. Nor can a host mend frames that came with a migration, since it has no
 file for them. The test is `test_a_host_with_a_damaged_template_is_named_and_can_be_emptied`.
+
+## A host that is awaited and has no record
+
+A host that joined after the snapshot is awaited if a neighbour remembers it, and has no record until it reports. Only `vm list` said that it might lack something.
+`host list`, `template list` and `migration list` left the host out without a word. Worse, `drain --selector rack=7` emptied the rack's other hosts and exited with 0, so the rack could have been switched off under that host's VMs.
+
+We weighed draining the known hosts and exiting with 5. But an awaited host's labels may be out of date even where it has a record, and a roll already waits for the recovery.
+So the selector is refused, and the operator can name the hosts. The listings learn of a recovery by a plain read, since they poll, and an ordered one would write to etcd's log each time.
+The test is `test_nor_is_one_without_a_record_left_out_of_a_rack_or_a_listing_in_silence`, which fails at 004da969.
+
+What is left cannot be mended: a host that no running machine remembers.

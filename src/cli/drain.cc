@@ -6,6 +6,7 @@
 
 #include "base/release.h"
 #include "cli/follow.h"
+#include "cli/ignorance.h"
 #include "cli/views/drain_report.h"
 #include "control/client/parallel.h"
 #include "control/client/unsettled.h"
@@ -94,6 +95,8 @@ Result<Fleet> select_hosts(const Client& client, const DrainFlags& flags) {
     chosen[name] = as_published(entry);
   }
   if (!flags.selector.empty()) {
+    RETURN_IF_ERROR(check_every_host_known(client.store(), "tell which hosts match the selector",
+                                           /*ordered=*/true));
     ASSIGN_OR_RETURN(chosen, read_fleet(client));
     std::erase_if(chosen, [&](const auto& host) { return !matches(host.second, flags.selector); });
   }

@@ -5,6 +5,7 @@
 #include "base/release.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/ignorance.h"
 #include "cli/views/views.h"
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
@@ -26,6 +27,7 @@ void warn_of_other_releases(const std::vector<api::Host>& hosts) {
 }
 
 Result<Report> list(const Client& client, const HostFilter& filter) {
+  RETURN_IF_ERROR(warn_of_gaps(client.store(), "host"));
   ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client, filter));
   std::set<std::string> warnings;  // Every host has the same one of the authority, or of etcd.
   for (const api::Host& host : hosts)

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/follow.h"
+#include "cli/ignorance.h"
 #include "cli/migration_flags.h"
 #include "cli/move.h"
 #include "cli/views/migration_views.h"
@@ -18,6 +19,7 @@ using api::Migration;
 constexpr const char* kIdHelp = "Its id, or enough of the beginning to tell it from the others";
 
 Result<Report> list(const Client& client, const MigrationFilter& filter) {
+  RETURN_IF_ERROR(warn_of_gaps(client.store(), "migration"));
   ASSIGN_OR_RETURN(const std::vector<Migration> migrations, list_migrations(client, filter));
   return Report{as_json(migrations), format_list(migrations)};
 }

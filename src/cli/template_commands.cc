@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/ignorance.h"
 #include "cli/migration_flags.h"
 #include "cli/qemu_flags.h"
 #include "cli/views/table.h"
@@ -67,6 +68,7 @@ Result<Report> create(const Client& client, const TemplateFlags& flags) {
 }
 
 Result<Report> list(const Client& client) {
+  RETURN_IF_ERROR(warn_of_gaps(client.store(), "template"));
   ASSIGN_OR_RETURN(const std::vector<api::Template> templates, list_templates(client));
   return Report{as_json(templates), format_list(templates)};
 }

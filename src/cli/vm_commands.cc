@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "cli/disk_commands.h"
 #include "cli/flags.h"
+#include "cli/ignorance.h"
 #include "cli/views/json_list.h"
 #include "cli/views/table.h"
 #include "cli/views/views.h"
@@ -18,8 +19,6 @@
 #include "control/client/vms.h"
 #include "control/placement/rule_store.h"
 #include "hypervisor/simulated/scenario/layout.h"
-#include "registry/recovery/generation.h"
-#include "registry/recovery/roll_call.h"
 
 namespace caravan {
 namespace {
@@ -159,11 +158,7 @@ Result<Report> list(const Client& client, const VmFilter& filter, bool json) {
     if (filter.limit > 0 && vms.size() > filter.limit) vms.resize(filter.limit);
     return report_list(vms);
   }
-  constexpr const char* kAim = "be sure to list every VM";
-  Status whole = check_nobody_awaited(client.store(), kAim);
-  if (whole.ok()) whole = check_confirmed(client.store(), kAim);
-  if (!absl::IsFailedPrecondition(whole)) RETURN_IF_ERROR(whole);
-  if (!whole.ok()) warn(message_of(whole));
+  RETURN_IF_ERROR(warn_of_gaps(client.store(), "VM", /*ordered=*/true));
   ASSIGN_OR_RETURN(std::vector<api::Vm> vms, list_vms(client, filter));
   ASSIGN_OR_RETURN(vms, with_unrecorded(client, std::move(vms), filter));
   if (std::ranges::any_of(vms, &api::Vm::published))

@@ -187,6 +187,23 @@ def test_a_silent_host_is_not_taken_for_empty(cluster, joined):
     assert cluster.awaited() == []
 
 
+def test_nor_is_one_without_a_record_left_out_of_a_rack_or_a_listing_in_silence(cluster):
+    rack = ("--label", "rack=7")
+    a = cluster.add_host("a", flags=rack)
+    snapshot = cluster.snapshot()
+    late = cluster.add_host("late", flags=rack)
+    wait_until_it_remembers(a, "late")
+    late.kill_agent()
+    cluster.restore(snapshot, disks_lost=True)
+    cluster.await_recovery(but=["late"])
+    assert "hear from late" in cluster.cli.error("drain", "--selector", "rack=7", expect=FAILED)
+    for noun in ("host", "vm", "template", "migration"):
+        assert "hear from late" in cluster.cli.run(noun, "list").stderr
+
+    recovery(cluster, "--give-up", "late")
+    assert cluster.cli("drain", "--selector", "rack=7")["empty_hosts"] == ["a"]
+
+
 def test_no_vm_is_given_up_with_a_host_while_another_may_have_it(cluster):
     a, b, empty = cluster.add_hosts("a", "b", "empty")
     create(cluster, "vm", "a")

@@ -82,8 +82,6 @@ def draw(seed):
 class ChurnCluster(Cluster):
     """Its agents have unusual settings, and its members are restored as docs/etcd.md says."""
 
-    settings = ()
-
     def start_agent(self, host):
         port = random.choice((7400, 7400, 7410)) if "new_port" in self.settings else 7400
         command = [
@@ -108,6 +106,7 @@ class ChurnCluster(Cluster):
         )
         command += ["--guest-ports", "20000-23999"] * ("few_ports" in self.settings)
         command += ["--bridge", "bridge0"] * ("bridge" in self.settings)
+        command += ["--shutdown-deadline", "20s"] * ("shutdown_deadline" in self.settings)
         self._spawn(host, command, CARAVAN_FAULT_POINTS=str(self.scratch / f"points-{host}"))
 
     def _start(self):
@@ -190,7 +189,8 @@ class Churn:
         self.restoring, self.frozen = False, set()
         cluster.must("template", "create", "web", "--host", "a", "--size", "1MiB")
         cluster.must("template", "copy", "web", "--to", "b")
-        cluster.must("rule", "create", "pair", "--apart", "role=x")
+        if "shutdown_deadline" not in plan["settings"]:  # After any rule, that moves nothing.
+            cluster.must("rule", "create", "pair", "--apart", "role=x")
         self.revocable = [f"leaver{number}" for number in range(4)]
         cluster.must("certs", "issue", cluster.certs, "--operator", *self.revocable)
         cluster.must("certs", "issue", cluster.certs, "--viewer", "noc")

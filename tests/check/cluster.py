@@ -25,6 +25,7 @@ from record import HOSTS, IP, MEMBERS, log_time
 BIN = Path(os.environ.get("CARAVAN_BIN", "build/bin")).resolve()
 RELEASE = Path(os.environ.get("CARAVAN_RELEASES", "build-releases"), "0.2.0/build/bin").resolve()
 CAP_FRAMES = 24576
+SHORT_LIFE_S = 80  # Of the hosts' certificates, where the members have a signer.
 ETCD = ",".join(f"https://{IP[member]}:2379" for member in MEMBERS)
 METRICS = {
     "used": "frames_used",
@@ -66,6 +67,8 @@ def send(pids, number):
 
 
 class Cluster:
+    settings = ()
+
     def __init__(self, folder, recorder, long_links, programs=BIN):
         self.folder, self.note = folder, recorder.note
         self.program = dict.fromkeys(IP, programs / "caravan")  # What each node starts next.
@@ -117,10 +120,13 @@ class Cluster:
             "--etcd-address",
             ",".join(IP[member] for member in MEMBERS),
         )
+        life = ["--valid-for", f"{SHORT_LIFE_S}s"] * ("signer" in self.settings)
+        if life:
+            self.must("certs", "issue", self.certs, "--signer")
         for member in MEMBERS:
             self.start_member(member)
         for host in HOSTS:
-            self.must("certs", "issue", self.certs, "--host", host)
+            self.must("certs", "issue", self.certs, "--host", host, *life)
             (self.scratch / f"points-{host}").mkdir()
         assert wait_for(lambda: self.command("host", "list")["code"] == 0, 60), "etcd did not start"
         for host in HOSTS:

@@ -24,6 +24,7 @@ import drills_limits
 import drills_moves
 import drills_orders
 import drills_service
+import drills_unattended
 import drills_upgrade
 import redis
 from cluster import CAP_FRAMES, wait_for
@@ -41,6 +42,7 @@ SETS = (
     drills_upgrade.DRILLS,
     drills_guests.REAL_DRILLS,
     drills_disks.DRILLS,
+    drills_unattended.DRILLS,
 )
 DRILLS = {each.__name__: each for drills in (*SETS, drills_guests.LARGE_DRILLS) for each in drills}
 

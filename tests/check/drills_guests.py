@@ -209,6 +209,7 @@ def large_ledger(stage):
             stage.must("host", "uncordon", *HOSTS)
             flags = ["--to", "b" if hosts[0] == "a" else "a", "--mode", rng.choice(MODES)]
             flags += rng.choice(([], ["--bandwidth", "1gbit"]))
+            flags += ["--deadline", "3s"] * (rng.random() < 0.3)
             flags = ["--to-disk"] if rng.random() < 0.15 else flags
             drain = under_faults(stage, ["drain", hosts[0], *flags], 3)
             if drain["code"] == 0 and ("--to-disk" in flags or rng.random() < 0.3):

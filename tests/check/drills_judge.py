@@ -351,6 +351,8 @@ KEEP_ALL = {
     "real_saves": 96,
     "disk_moves": 97,
     "large_ledger": 89,
+    "timed_shutdown_ledger": 92,
+    "joining_ledger": 98,
 }
 JUDGES |= {name: kept_all(promise) for name, promise in KEEP_ALL.items()}
 

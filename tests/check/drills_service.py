@@ -5,6 +5,7 @@ No fault destroys a copy. A host loses its power only once Caravan has said that
 
 import collections
 import concurrent.futures
+import functools
 import random
 import signal
 import time
@@ -102,26 +103,19 @@ def to_disk_ledger(stage):
     return rounds(stage, one_to_disk, *KEYS)
 
 
-def shut_down_in_a_move(stage, vms, saw, mbit):
-    """Either host of a move, or both, shuts down at some step of it, as systemd would have it."""
+def shut_down(stage, hosts, saw, apart=0, point=None, release=lambda: None):
+    """They shut down as systemd would have it, perhaps under a fault. Each is then switched off."""
     rng, cluster = stage.rng, stage.cluster
-    point = rng.choice((*SOURCE_POINTS, *DESTINATION_POINTS, None, None))
-    holder = "b" if point in DESTINATION_POINTS else "a"
-    marker = cluster.scratch / f"points-{holder}" / str(point)
-    marker.touch()
-    flags = ["--mode", rng.choice(MODES), "--commit", rng.choice(("group", "each")), "--detach"]
-    stage.must("drain", "a", "--to", "b", "--bandwidth", f"{mbit}mbit", *flags)
-    wait_for(lambda: cluster.is_stopped(holder), 15 if point else rng.uniform(0, 1.5), 0.002)
-    marker.unlink(missing_ok=True)
     if rng.random() < 0.5:
         kinds = "cut reset no_etcd no_etcd_replies isolate member_kill etcd_freeze".split()
         strike(stage, rng.choice(kinds), *rng.sample("ab", 2))
-    agents = {host: cluster.processes[host] for host in rng.choice(("a", "b", "ab"))}
+    agents = {host: cluster.processes[host] for host in hosts}
     stage.note("disturbance", kind="shutdown", host=list(agents), point=point)
     for agent in agents.values():
         cluster.ended_by_us.add(agent)
         agent.send_signal(signal.SIGPWR)
-    cluster.processes[holder].send_signal(signal.SIGCONT)
+        time.sleep(apart)
+    release()
 
     def all_are_off():
         for host in [host for host, agent in agents.items() if agent.poll() is not None]:
@@ -138,6 +132,21 @@ def shut_down_in_a_move(stage, vms, saw, mbit):
         outages.pop().__exit__(None, None, None)
         wait_for(all_are_off, 60 * (not outages), 0.005)
     saw["hung"] += [f"the shutdown of {host} at {point}" for host in agents]
+
+
+def shut_down_in_a_move(stage, vms, saw, mbit):
+    """Either host of a move, or both, shuts down at some step of it."""
+    rng, cluster = stage.rng, stage.cluster
+    point = rng.choice((*SOURCE_POINTS, *DESTINATION_POINTS, None, None))
+    holder = "b" if point in DESTINATION_POINTS else "a"
+    marker = cluster.scratch / f"points-{holder}" / str(point)
+    marker.touch()
+    flags = ["--mode", rng.choice(MODES), "--commit", rng.choice(("group", "each")), "--detach"]
+    stage.must("drain", "a", "--to", "b", "--bandwidth", f"{mbit}mbit", *flags)
+    wait_for(lambda: cluster.is_stopped(holder), 15 if point else rng.uniform(0, 1.5), 0.002)
+    marker.unlink(missing_ok=True)
+    release = functools.partial(cluster.processes[holder].send_signal, signal.SIGCONT)
+    shut_down(stage, rng.choice(("a", "b", "ab")), saw, point=point, release=release)
     take_stock(stage, vms, saw)
 
 

@@ -45,6 +45,8 @@ def _boot(scratch, system):
         text = _USER_DATA.format(key=(made / "key.pub").read_text().strip())
         (scratch / "user-data").write_text(text, encoding="utf-8-sig", newline="\r\n")
         flags[-1:] = ("--size=256MiB", "--user-data", scratch / "user-data")
+    if system == "postgres":
+        flags[-1] = "--size=1GiB"
     with QemuCluster.running(scratch / "cluster", "a") as cluster:
         host = cluster.add_host("a")
         cluster.cli("template", "create", system, "--host", "a", *flags)
@@ -62,9 +64,9 @@ def copy(folder, to):
 class DiskCluster(QemuCluster):
     stock = None  # From `stock`.
 
-    def add_stocked_host(self, name):
+    def add_stocked_host(self, name, memory="2GiB"):
         copy(self.stock / "state", self.directory / name / "state")
-        return self.add_host(name)
+        return self.add_host(name, memory)
 
     def add_small_host(self, name):
         """Its state folder has 512 MiB. Gives the path by which the test reaches that."""

@@ -14,12 +14,14 @@ import time
 
 import pytest
 from faults.catalogue import MODES, MOMENTS, SOURCE
+from faults.network import HUB
 from faults.rig import FaultPoints
 from faults.test_faulted_drains import SEED, SOAK
 from harness.daemon import output_of, wait_until
 
 from .disks import DiskCluster, Machine, stock
 from .ledger import Ledger
+from .postgres import Database, Teller
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 STRIKES = ("midway", "lent", "auditing", "committing", "proposing", "won", "confirming")
@@ -31,7 +33,7 @@ class Drive:
         self.folder = cluster.directory / name / "state"
         self.folder.mkdir(parents=True)
         self._image = self.folder.with_name("ext4")
-        output_of("/usr/sbin/mke2fs", "-q", "-text4", self._image, "1G")
+        output_of("/usr/sbin/mke2fs", "-q", "-text4", self._image, "4G")
 
     def mount(self):
         output_of("mount", "-oloop", self._image, self.folder)
@@ -59,17 +61,17 @@ class Drive:
 
 
 @pytest.fixture
-def rig(run_folder, tmp_path):
+def rig(run_folder, tmp_path, system):
     if not os.access("/dev/loop-control", os.W_OK):
         pytest.skip("this user may not mount a file")
-    made = stock(run_folder, "busybox")
+    made = stock(run_folder, system)
     with contextlib.ExitStack() as drives, DiskCluster.running(tmp_path / "cluster") as cluster:
         cluster.stock, cluster.drives = made, {}
         for name in "ab":
             drive = cluster.drives[name] = Drive(cluster, name)
             drives.callback(drive.close)
             drive.mount()
-            cluster.add_stocked_host(name)
+            cluster.add_stocked_host(name, "3GiB")
         output_of("sync", "--file-system", *(drive.folder for drive in cluster.drives.values()))
         yield cluster
 
@@ -81,6 +83,17 @@ def cut_power(rig, names):
         rig.drives[name].cut()
         rig.hosts[name].kill()
         rig.drives[name].remount()
+
+
+def kill_agents(rig, names):
+    for name in names:
+        rig.hosts[name].kill_agent()
+
+
+def cut_network(rig, names):
+    ips = rig.network.ip
+    others = [(ips[name], ip) for name in names for ip in (HUB, *ips.values())]
+    rig.network.cut({way for pair in others for way in (pair, pair[::-1])})
 
 
 def settle(rig, destination):
@@ -96,12 +109,12 @@ def settle(rig, destination):
     return wait_until(settled, "the VM to have one disk")
 
 
-def move_and_cut(rig, dice):
+def move_and_cut(rig, dice, strike=cut_power):
     source = rig.vms()["db"]["host"]
     destination = "b" if source == "a" else "a"
     moment, mode = MOMENTS[dice.choice(STRIKES)], dice.choice(sorted(MODES))
     victims = dice.choice(([source], [destination], [source, destination]))
-    print(f"{mode} from {source}: {victims} lose power at {moment.name}")
+    print(f"{mode} from {source}: {strike.__name__} of {victims} at {moment.name}")
     holder = source if moment.role == SOURCE else destination
     points, home = FaultPoints(rig.hosts[holder]), FaultPoints(rig.hosts[source])
     points.arm(moment.point)
@@ -112,11 +125,15 @@ def move_and_cut(rig, dice):
         if moment.name == "midway":
             points.release()
             time.sleep(dice.uniform(*moment.delay_s))
-        cut_power(rig, victims)
-        if holder not in victims:
+        strike(rig, victims)
+        if rig.hosts[holder].running():
             points.release()
+    if strike is cut_network:
+        time.sleep(dice.uniform(0, 3))
+        rig.network.heal()
     for name in victims:
-        rig.hosts[name].start()
+        if not rig.hosts[name].running():
+            rig.hosts[name].start()
     wait_until(lambda: all(h["state"] == "ready" for h in rig.cli("host", "list")), "the hosts")
     for status in rig.cli("migration", "list"):
         wait_until(
@@ -130,6 +147,7 @@ def move_and_cut(rig, dice):
 
 @pytest.mark.thorough
 @pytest.mark.timeout(7200)
+@pytest.mark.parametrize("system", ["busybox"])
 def test_no_power_cut_during_a_move_loses_a_flushed_write(rig):
     dice = random.Random(f"{SEED} power")
     vm, endings, moves = Machine(rig, "db"), collections.Counter(), SOAK or 12
@@ -147,3 +165,29 @@ def test_no_power_cut_during_a_move_loses_a_flushed_write(rig):
             rig.cli("vm", "start", "db")
             vm.wait_for_boot()
     print(dict(endings))
+
+
+@pytest.mark.thorough
+@pytest.mark.timeout(7200)
+@pytest.mark.parametrize("system", ["postgres"])
+def test_postgresql_under_pgbench_keeps_every_commit_through_moves_with_kills_and_cuts(rig):
+    dice = random.Random(f"{SEED} postgres")
+    endings, moves = collections.Counter(), SOAK or 12
+    database = Database(Machine(rig, "db").ip)
+    database.fill()
+    while endings.total() < moves:
+        with Teller(database) as teller:
+            teller.wait_for_answers(5)
+            state = "running"
+            while state == "running" and endings.total() < moves:
+                strike = dice.choice((cut_power, kill_agents, cut_network))
+                state, place = move_and_cut(rig, dice, strike)
+                endings[strike.__name__, state, place] += 1
+                assert state == "running" or strike is cut_power
+                if state == "running":
+                    teller.wait_for_answers(5)
+        if state == "stopped":
+            rig.cli("vm", "start", "db")
+            database.wait_until_up()
+        teller.assert_kept()
+    print(dict(endings), f"{teller.confirmed} commits")

@@ -66,6 +66,7 @@ records::Vm Host::record_of(const Vm& vm) const {
   record.set_epoch(raw(vm.metadata().epoch));
   record.set_pages(vm.memory().ram_pages());
   record.set_template_name(vm.provenance().template_name.str());
+  record.set_has_disk(vm.disk() != nullptr);
   return record;
 }
 

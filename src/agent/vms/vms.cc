@@ -260,6 +260,9 @@ Status delete_vms(Host& host, const api::VmOrder& order) {
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const Doomed doomed, find_doomed(host, order, owned));
   const std::vector<std::shared_ptr<Vm>>& vms = doomed.vms;
+  for (const records::Vm& record : doomed.records) {
+    if (!host.owned(record.name()).ok()) RETURN_IF_ERROR(check_no_disk_is_away(record));
+  }
 
   for (const auto& vm : vms) vm->activity = Activity::kDeleting;
   Status removed;

@@ -216,6 +216,7 @@ struct Doubts {
       sighting.vm.set_state(api::Vm::UNKNOWN);
       sighting.vm.set_note("its host does not have it, but " + why);
     };
+    if (sighting.record.has_disk()) doubt("its disk may be in a state folder that is not mounted");
     // A save that cannot be opened does not say which VMs it has.
     if (const std::string& save = unopened[sighting.record.host()]; !save.empty())
       doubt("it may have been saved: " + save);

@@ -274,6 +274,8 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
     if (uid != each.record.uid())
       return error(Code::kNotFound, "VM {} has just been deleted, and made anew", each.vm.name());
     RETURN_IF_ERROR(check_not_migrating(each.vm));
+    if (each.owner == Sighting::Owner::kDeniesIt && !force)
+      RETURN_IF_ERROR(check_no_disk_is_away(each.record));
     if (each.owner != Sighting::Owner::kSilent) {
       by_host[each.record.host()].push_back(each.record.name());
     } else if (!force) {

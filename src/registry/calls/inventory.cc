@@ -247,7 +247,7 @@ class Trial {
     if (word == Finding::NONE) return ok();
     *wanted_[name].mutable_record() = record;
     wanted_[name].set_word(word);
-    if (copy != nullptr) return ok();
+    if (copy != nullptr || record.has_disk()) return ok();  // Its folder may only be unmounted.
 
     ASSIGN_OR_RETURN(const bool moving, is_moving(record));
     const bool elsewhere = std::ranges::any_of(findings_[name], [&](const auto& each) {

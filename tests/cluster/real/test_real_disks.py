@@ -9,7 +9,6 @@ import pytest
 from harness.cli import BAD_INPUT, FAILED
 from harness.daemon import output_of, wait_until
 from harness.memory import MIB
-from test_known_defects import known_defect, promise
 
 from .disks import Machine, copy
 from .ledger import Ledger
@@ -171,21 +170,24 @@ def test_an_old_disk_neither_boots_nor_moves_while_a_host_is_awaited(cloud, tmp_
     wait_until(lambda: cloud.placement() == {("b", "running")}, "the registry to hear of it")
 
 
-@pytest.mark.thorough
-@known_defect("the registry does not know that a VM has a disk")
 def test_a_vm_whose_state_folder_is_not_mounted_is_not_called_lost(cloud, tmp_path):
     host = cloud.hosts["a"]
-    Machine(cloud, "db")
+    for name in ("db", "junk"):
+        cloud.cli("vm", "create", name, "--host", "a", "--template", "busybox")
     host.kill()
     host.state_dir.rename(tmp_path / "away")
     host.start()
-    meanwhile = cloud.vms()["db"]["state"]
+    assert cloud.placement() == {("a", "unknown")}
+    assert "not mounted" in cloud.vms()["db"]["note"]
+    assert host.show()["vms_lost"] == 0
+    assert "mount its state folder" in cloud.cli.error("vm", "delete", "db", expect=FAILED)
+    cloud.cli("vm", "delete", "--force", "junk")
     host.kill()
     shutil.rmtree(host.state_dir)
     (tmp_path / "away").rename(host.state_dir)
     host.start()
-    assert cloud.placement() == {("a", "stopped")}
-    promise(meanwhile != "lost", "it was called lost, and has come back")
+    wait_until(lambda: len(cloud.folders()) == 1, "the disk that was given up to go")
+    assert {name: vm["state"] for name, vm in cloud.vms().items()} == {"db": "stopped"}
 
 
 @pytest.mark.thorough

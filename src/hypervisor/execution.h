@@ -35,6 +35,11 @@ class Execution {
   virtual std::string last_words() const { return {}; }
   // If not, the guest is *mortal*: its private pages are in its process, and die with that.
   virtual bool memory_outlives_process() const { return true; }
+  // For a guest that stands still until another host is done with it. A mortal one is then made
+  // restartable, if it can be, until it next runs.
+  virtual void lay_up() {}
+  // Whether a new process could take it up, if this one died while it stands still.
+  virtual bool restartable() const { return true; }
   // Whether its process has run at all since it was last asked, paused or not. One that is woken
   // for that does so at once, and signals.
   virtual void ask_for_life(bool wake) = 0;

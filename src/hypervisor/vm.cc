@@ -56,7 +56,7 @@ void Vm::end_loan(bool was_away) {
   if (was_away) {
     // They are from before the handover, and serving them now could split a page for nothing.
     memory().drop_faults();
-    awaits_process = !mortal() && (!alive() || execution_.dying());
+    awaits_process = execution_.restartable() && (!alive() || execution_.dying());
   }
   execution_.set_expiry(kNever);
   output_.stop_redirecting();

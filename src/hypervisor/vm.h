@@ -122,13 +122,13 @@ class Vm {
   bool alive() const { return execution_.alive(); }
   // What an operator sees as `stopped`: only its disk is left, and it can be started from that.
   bool powered_off() const {
-    return disk() != nullptr && !saved && (!alive() || disk()->stays_off());
+    return disk() != nullptr && !saved && (alive() ? disk()->stays_off() : !outlives_process());
   }
   // It has a process that nothing has killed, or is whole without one and can be given another.
   bool runnable() const { return (alive() && !execution_.dying()) || outlives_process(); }
   // A copy that was not executing when its process died is whole, however long it takes to start
   // another.
-  bool outlives_process() const { return (is_away() || awaits_process) && !mortal(); }
+  bool outlives_process() const { return (is_away() || awaits_process) && execution_.restartable(); }
   bool mortal() const { return !execution_.memory_outlives_process(); }
   bool whole() const {
     return alive() || outlives_process() || is<copy_state::Saved>() || powered_off();

@@ -283,7 +283,7 @@ bool Source::stalled() const {
 // without its memory must end the migration now.
 void Source::mourn_those_at_home() {
   for (const GuestIndex guest : mortals()) {
-    if (!group()[guest]->alive() && !protocol_.state().facts.trouble &&
+    if (!group()[guest]->alive() && !group()[guest]->outlives_process() && !protocol_.state().facts.trouble &&
         is<source_loan::Home, source_loan::Reconciling>(protocol_.loan(guest)))
       tell(Died{guest});
   }
@@ -396,6 +396,7 @@ void Source::carry_out(HandOver handover) {
   Vm& vm = *group()[handover.guest];
   if (handover.loan > 1) spdlog::info("migration={} vm={} is handed over again", id_, vm.name());
   vm.become(copy_state::Lent{.before_leave = true});
+  vm.execution().lay_up();
   pausing_.erase(handover.guest);
   advanced_at_ = now();
   exporter_.hand_over(handover.guest);

@@ -11,6 +11,7 @@
 #include "hypervisor/process/output.h"
 #include "hypervisor/qemu/abi/machine.h"
 #include "hypervisor/qemu/abi/mappings.h"
+#include "hypervisor/qemu/anchor.h"
 #include "hypervisor/qemu/lending.h"
 #include "hypervisor/qemu/memory.h"
 #include "hypervisor/qemu/memory_with_disk.h"
@@ -21,7 +22,9 @@ namespace {
 class QemuExecution final : public ProcessExecution {
  public:
   QemuExecution(const Environment& environment, const GuestRegion& region)
-      : ProcessExecution(environment, region), annex_(region) {}
+      : ProcessExecution(environment, region), annex_(region) {
+    annex_->anchor = 0;  // An earlier agent's has gone with it.
+  }
 
   // The keeper exits as soon as it finds that QEMU has. One that it has replaced does not count,
   // and nor does one that it holds.
@@ -31,9 +34,22 @@ class QemuExecution final : public ProcessExecution {
     const bool ended = is_dying(qemu) || ::getpgid(qemu) < 0;
     return (ended && qemu == pid()) || ProcessExecution::dying();
   }
-  int pid() const override { return booted() ? annex_->qemu_pid.load() : ProcessExecution::pid(); }
+  int pid() const override {
+    const int qemu = annex_->qemu_pid;
+    return booted() && qemu != 0 ? qemu : ProcessExecution::pid();
+  }
   std::string last_words() const override { return annex_->last_words.str(); }
   bool memory_outlives_process() const override { return false; }
+  void lay_up() override {
+    if (annex_->anchor == 0) anchor_.emplace(annex_);
+  }
+  bool restartable() const override {
+    return annex_->anchor != 0 && run_state() == RunState::kPaused;
+  }
+  void retire() override {
+    anchor_.reset();
+    ProcessExecution::retire();
+  }
 
   // The keeper stays inside the gate for as long as QEMU runs, and does not wait at it.
   void pause() override {
@@ -70,6 +86,7 @@ class QemuExecution final : public ProcessExecution {
 
  private:
   const Annex annex_;
+  std::optional<Anchor> anchor_;
 };
 
 class QemuGuest final : public ProcessGuest, Console, GuestDisk {

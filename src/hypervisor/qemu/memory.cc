@@ -25,7 +25,8 @@ class Memory::Window {
  private:
   std::shared_ptr<const ProcessMemory> current() {
     const std::lock_guard lock(mutex_);
-    if (const int pid = annex_->qemu_pid; !qemu_ || qemu_->pid() != pid)
+    const int anchor = annex_->anchor;
+    if (const int pid = anchor != 0 ? anchor : annex_->qemu_pid.load(); !qemu_ || qemu_->pid() != pid)
       qemu_ = std::make_shared<ProcessMemory>(pid, annex_->ram_address);
     return qemu_;
   }

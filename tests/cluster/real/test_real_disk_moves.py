@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 from faults.catalogue import MODES
@@ -71,7 +72,8 @@ def test_a_base_may_take_longer_than_a_guest_has_to_boot(cloud):
 
 
 @pytest.mark.thorough
-def test_a_lent_guests_writes_are_on_its_sources_disk(cloud):
+@pytest.mark.parametrize("keeper_dies", [False, True])
+def test_a_lent_guests_writes_are_on_its_sources_disk(cloud, keeper_dies):
     cloud.add_stocked_host("b")
     cloud.cli("template", "create", "sand", "--host", "a", "--size", "1GiB")
     idle = ("--private-fraction", 0.5, "--writes-per-s", 0, "--reads-per-s", 0)
@@ -100,6 +102,9 @@ def test_a_lent_guests_writes_are_on_its_sources_disk(cloud):
         ledger.wait_for_answers(2)
         cloud.network.heal()
         write_on_loan(id)
+        if keeper_dies:
+            os.kill(cloud.processes_of("db", "a")["keeper"], signal.SIGKILL)
+            write_on_loan(id)
         cloud.hosts["b"].kill()
         ledger.wait_for_answers(2)
         cloud.hosts["b"].start()

@@ -16,13 +16,11 @@ from faults.catalogue import DESTINATION, FAULTS, MODES, MOMENTS, SOURCE
 from faults.rig import MEMBERS, FaultPoints
 from faults.test_faulted_drains import SEED, SOAK
 from harness import PAGE, wait_until
-from test_known_defects import known_defect, promise
 
 from .rig import QemuCluster, Scribes, thorough
 from .test_real_faults import PAIR, assert_fit_to_move
 
 ON_LOAN = "on-loan"  # Clients have had answers from the destination, and no commit is near.
-KEEPERS_DEATH = known_defect("a guest's private pages end with its keeper on the source")
 _HEIRLOOM = [f"heirloom:{number}" for number in range(500)]
 
 
@@ -202,7 +200,8 @@ def test_guests_are_recalled_gently_and_by_a_cut_and_are_lent_again(drain):
     [
         ("qemu", "a"),
         thorough("qemu", "b"),
-        pytest.param("keeper", "a", marks=[pytest.mark.thorough, KEEPERS_DEATH]),
+        ("keeper", "a"),
+        thorough("keeper", "b"),
     ],
 )
 def test_a_lent_guest_outlives_its_process_on_the_source(drain, victim, owner):
@@ -211,11 +210,6 @@ def test_a_lent_guest_outlives_its_process_on_the_source(drain, victim, owner):
     with judged(drain):
         drain.begin_long_loans("postcopy")
         os.kill(rig.processes_of("child", "a")[victim], signal.SIGKILL)
-        if victim == "keeper":
-            rig.hosts["b"].kill()
-            rig.hosts["b"].start()
-            rig.outcome(drain.id)
-            promise(rig.vms()["child"]["state"] != "lost", "the child is lost")
         drain.wait_for_answers_on_loan()
         if owner == "a":
             rig.hosts["b"].kill()
@@ -223,3 +217,15 @@ def test_a_lent_guest_outlives_its_process_on_the_source(drain, victim, owner):
         drain.heal()
         drain.hurry()
         assert (rig.outcome(drain.id)["state"] == "committed") == (owner == "b")
+
+
+@pytest.mark.thorough
+def test_a_lent_guest_outlives_its_keeper_and_its_destination_at_once(drain):
+    rig = drain.rig
+    with judged(drain):
+        drain.begin_long_loans("postcopy")
+        os.kill(rig.processes_of("child", "a")["keeper"], signal.SIGKILL)
+        rig.hosts["b"].kill()
+        drain.scribes.wait_for_answers()
+        drain.heal()
+        assert rig.outcome(drain.id)["state"] == "aborted"

@@ -120,6 +120,9 @@ class Annex {
     std::atomic<bool> forked;        // Private pages have become shared.
     std::atomic<bool> sweep_wanted;  // Protect the written pages again, and log them.
 
+    // The thread of QEMU's that an Anchor holds, or 0. The keeper clears it to be rid of that.
+    std::atomic<int> anchor;
+
     DriveBay drive;
 
     // CpuState names one of these, so that a state is replaced whole or not at all.

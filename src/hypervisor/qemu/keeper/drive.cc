@@ -20,7 +20,8 @@ Result<std::unique_ptr<Drive>> Drive::open(const GuestRegion& region, const Door
                    disk::MovingDisk::open(bay.folder.str(), boot.disk_pages, boot.disk_mark,
                                           bay.disk, annex.disk_tables(boot.disk_pages).own));
   RETURN_IF_ERROR(files.overlay().claim());
-  RETURN_IF_ERROR(files.recover());
+  // A log that is in use goes with the guest's memory, and is left to `resume`.
+  if (!bay.disk.logging) RETURN_IF_ERROR(files.recover());
   bay.inode = files.overlay().inode();
   return std::make_unique<Drive>(region, agent, std::move(files));
 }

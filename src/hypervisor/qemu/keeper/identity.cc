@@ -29,6 +29,13 @@ done
   systemctl try-restart systemd-journald.servic[e] systemd-networkd.servic[e] NetworkManager.servic[e]
 )sh";
 
+Result<Mac> mac_of_card(Qemu& qemu) {
+  ASSIGN_OR_RETURN(const Qemu::Json cards, qemu.call("query-rx-filter"));
+  const Qemu::Json mac = cards.flatten()["/0/main-mac"];
+  if (!mac.is_string()) return error(Code::kInternal, "QEMU's network card has no MAC");
+  return parse_mac(mac);
+}
+
 }  // namespace
 
 Result<Endpoint> give_identity(GuestAgent& agent, const std::string& name, Mac mac,
@@ -55,6 +62,17 @@ Result<Endpoint> give_identity(GuestAgent& agent, const std::string& name, Mac m
       agent.run("sync", fmt::format("sync; {} | grep -m1 ' inet '; true", kAddressQuery),
                 kInitLimit));
   return address_in(addresses);
+}
+
+Result<Mac> give_identity(Shell& shell, Qemu& qemu, bool is_fork, const std::string& init,
+                          std::string_view ready_on) {
+  ASSIGN_OR_RETURN(const Mac inherited, mac_of_card(qemu));
+  RETURN_IF_ERROR(shell.renew(fresh_mac(), is_fork));
+  if (!init.empty()) RETURN_IF_ERROR(shell.tell(init, ready_on, kInitLimit));
+  ASSIGN_OR_RETURN(const Mac own, mac_of_card(qemu));
+  if (own == inherited)
+    return invalid("the VM still has its origin's MAC, {}; it needs `ip`", to_string(own));
+  return own;
 }
 
 }  // namespace caravan::qemu

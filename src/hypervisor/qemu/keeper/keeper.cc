@@ -12,10 +12,15 @@
 #include "hypervisor/qemu/keeper/pager.h"
 #include "hypervisor/qemu/keeper/port.h"
 #include "hypervisor/qemu/keeper/shell.h"
+#include "hypervisor/qemu/keeper/terminal.h"
 #include "hypervisor/qemu/keeper/watch.h"
 
 namespace caravan::qemu {
 namespace {
+
+constexpr Duration kLongPatience = 10min;  // With a new QEMU, if the old one is dead.
+
+bool is_orphaned() { return wait_for(kAgentProcessFd, POLLIN, 0s); }
 
 // A QEMU, and what serves its faults.
 struct Engine {
@@ -44,10 +49,8 @@ class Keeper {
       ASSIGN_OR_RETURN(drive_, Drive::open(region_, agent_, boot_));
     }
     if (annex_->drive.stays_off) return stay_off();
-    RETURN_IF_ERROR(start(engine_));
-    publish(engine_);
-    control_.booted = true;
-    agent_.ring();
+    RETURN_IF_ERROR(annex_->anchor != 0 ? stand_in() : start_afresh());
+    show_booted();
     while (!annex_->drive.stays_off) {
       if (!engine_.state) engine_.loans_abandoned = annex_->loans_abandoned;
       show_readiness();
@@ -76,6 +79,7 @@ class Keeper {
   // Frames that came for the guest during its move may still have to follow it.
   void linger() {
     serving_ = running_ = false;
+    annex_->anchor = 0;
     engine_ = {};
     for (const Instant until = Clock::now() + 2s; control_.retired && Clock::now() < until;)
       attend(until).IgnoreError();
@@ -87,9 +91,30 @@ class Keeper {
     while (!annex_->drive.inserted) RETURN_IF_ERROR(attend(kNever));
     while (annex_->drive.provisional && !Drive::has_base(annex_->drive)) {
       annex_->qemu_pid = ::getpid();
-      if (!control_.booted.exchange(true)) agent_.ring();
+      show_booted();
       RETURN_IF_ERROR(attend(Clock::now() + 20ms));
     }
+    return ok();
+  }
+
+  void show_booted() {
+    if (!control_.booted.exchange(true)) agent_.ring();
+  }
+
+  // The last keeper died while the guest was away. This one is the guest's network, and starts a
+  // QEMU only if the guest comes home.
+  Status stand_in() {
+    const ProcessMemory remains(annex_->anchor, annex_->ram_address);
+    take_header(annex_.state());
+    annex_->held = true;
+    annex_->qemu_pid = 0;
+    show_booted();
+    while (!may_run() || !control_.gate.try_enter()) {
+      if (is_orphaned()) return error(Code::kDataLoss, "its memory has died with its agent");
+      RETURN_IF_ERROR(attend(kNever));
+    }
+    RETURN_IF_ERROR(replace_qemu(remains, kLongPatience));
+    if (control_.gate.leave_and_ring()) agent_.ring();
     return ok();
   }
 
@@ -143,6 +168,7 @@ class Keeper {
     annex_->ram_address = engine.pager->ram().address();
     annex_->qemu_pid = engine.qemu->pid();
     annex_->held = false;
+    annex_->anchor = 0;
   }
 
   // A guest that has just arrived takes a whole processor to fault its pages in, and under TCG to
@@ -152,7 +178,7 @@ class Keeper {
     annex_->ready_for = engine_.pager->mapped() && warm ? engine_.loans_abandoned + 1 : 0;
   }
 
-  Status map(const Ram* predecessor) {
+  Status map(const ProcessMemory* predecessor) {
     annex_->forked = false;
     return engine_.pager->map(predecessor, [&] { watch_.show_life(); });
   }
@@ -230,7 +256,7 @@ class Keeper {
   // new one, which shares the pages with the clone. If anything fails, it stays with the old one,
   // which still has them all.
   Status follow_fork() {
-    const Status moved = replace_qemu(/*patience=*/10s);
+    const Status moved = replace_qemu(engine_.pager->ram().bytes(), /*patience=*/10s);
     if (moved.ok() || absl::IsCancelled(moved)) return moved;
     std::cerr << fmt::format("A VM keeps its own copies of what it shared with its clone: {}\n",
                              message_of(moved));
@@ -240,11 +266,11 @@ class Keeper {
   }
 
   // With the guest's private pages and its last state. If it fails, the old one stays.
-  Status replace_qemu(Duration patience) {
+  Status replace_qemu(const ProcessMemory& pages, Duration patience) {
     Engine old = std::exchange(engine_, {});
     give_up_at_ = Clock::now() + patience;
     Status moved = start(engine_);
-    if (moved.ok()) moved = map(&old.pager->ram());
+    if (moved.ok()) moved = map(&pages);
     give_up_at_ = Clock::now() + patience;
     if (moved.ok()) moved = load(annex_.state_number(), annex_.state());
     give_up_at_ = kNever;
@@ -271,8 +297,9 @@ class Keeper {
   }
 
   Status run() {
-    if (!engine_.qemu->let_go()) RETURN_IF_ERROR(replace_qemu(/*patience=*/10min));
-    annex_->held = false;
+    if (!engine_.qemu->let_go())
+      RETURN_IF_ERROR(replace_qemu(engine_.pager->ram().bytes(), kLongPatience));
+    publish(engine_);
     if (!boots()) {
       if (!engine_.state) RETURN_IF_ERROR(load(annex_.state_number(), annex_.state()));
       if (engine_.state != annex_.state_number()) RETURN_IF_ERROR(follow_checkpoints());
@@ -285,7 +312,8 @@ class Keeper {
     }
     serving_ = true;
     if (drive_) RETURN_IF_ERROR(drive_->resume());
-    RETURN_IF_ERROR(make_up_for_stop());
+    if (boot_.machine.accelerator == Accelerator::kTcg)  // KVM has a clock of its own.
+      RETURN_IF_ERROR(engine_.qemu->make_up_for_stop(epoch_, /*is_new=*/!control_.prepared));
     RETURN_IF_ERROR(engine_.qemu->call("cont").status());
     running_ = true;
     counted_until_ = Clock::now();
@@ -313,19 +341,6 @@ class Keeper {
     // One that is on loan here has a copy at home.
     if (!annex_->on_loan) annex_->held = engine_.qemu->hold();
     return ok();
-  }
-
-  // QEMU's clock stands still with the guest, so it is put forward. Linux takes a leap of 20 s for
-  // a hung processor. That much is a pause by an operator, or hosts that disagree about the time.
-  Status make_up_for_stop() {
-    constexpr Duration kLongestLeap = 15s;
-    if (boot_.machine.accelerator != Accelerator::kTcg) return ok();  // KVM has a clock of its own.
-    const Duration time_of_day = std::chrono::system_clock::now().time_since_epoch();
-    ASSIGN_OR_RETURN(const uint64_t clock_ns, engine_.qemu->order(Order::kAdvanceClock));
-    const Duration clock(clock_ns);
-    if (!control_.prepared || std::chrono::abs(time_of_day - epoch_ - clock) > kLongestLeap)
-      epoch_ = time_of_day - clock;
-    return engine_.qemu->order(Order::kAdvanceClock, {}, (time_of_day - epoch_).count()).status();
   }
 
   Status save(std::string_view devices) {
@@ -359,25 +374,12 @@ class Keeper {
   }
 
   Status introduce_by_console() {
-    ASSIGN_OR_RETURN(const std::string inherited, mac_of_card());
-    Shell shell(annex_->printed, to_type_, [this](Instant until) { return attend(until); });
-    RETURN_IF_ERROR(shell.renew(fresh_mac(), /*is_fork=*/!annex_.state().empty()));
-    if (!boot_.init.empty())
-      RETURN_IF_ERROR(shell.tell(boot_.init, label_.ready_on.data(), kInitLimit));
-
-    ASSIGN_OR_RETURN(const std::string own, mac_of_card());
-    if (own == inherited)
-      return invalid("the VM still has its origin's MAC, {}; it needs `ip`", own);
+    Shell shell(annex_->printed, terminal_.keys(), [this](Instant until) { return attend(until); });
+    ASSIGN_OR_RETURN(const Mac mac, give_identity(shell, *engine_.qemu, /*is_fork=*/!annex_.state().empty(),
+                                   boot_.init, label_.ready_on.data()));
     annex_->address = shell.address().pack();
-    port_.expect(parse_mac(own));
+    port_.expect(mac);
     return ok();
-  }
-
-  Result<std::string> mac_of_card() {
-    ASSIGN_OR_RETURN(const Qemu::Json cards, engine_.qemu->call("query-rx-filter"));
-    const Qemu::Json mac = cards.flatten()["/0/main-mac"];
-    if (!mac.is_string()) return error(Code::kInternal, "QEMU's network card has no MAC");
-    return to_string(parse_mac(mac));  // It may be quoted in the log.
   }
 
   // Waits until something happens, and deals with that. It fails once the guest has ended, or what
@@ -386,7 +388,7 @@ class Keeper {
     const Instant now = Clock::now();
     Qemu* const qemu = engine_.qemu.get();
     until = std::min({until, serve_at_, give_up_at_, watch_.look(now)});
-    if (running_) until = std::min({until, port_.deliver(qemu->network(), now), type(now)});
+    if (running_) until = std::min({until, port_.deliver(qemu->network(), now), terminal_.type(qemu->console(), now)});
 
     enum { kBell, kAgent, kUplink, kAwaited, kFaults, kCard, kConsole, kProcess };
     std::array<pollfd, 8> watched{};
@@ -408,7 +410,7 @@ class Keeper {
     if (stirred(kUplink)) port_.take_from_uplink();
     port_.serve_loan(Clock::now());
     if (stirred(kCard)) port_.take_from_guest(qemu->network());
-    if (stirred(kConsole)) listen();
+    if (stirred(kConsole)) terminal_.listen(qemu->console());
     if (stirred(kAgent)) watch_.agent_died(Clock::now());
     if (control_.retired || Clock::now() >= control_.exit_at.load())
       return error(Code::kCancelled, "the guest has gone");
@@ -433,27 +435,6 @@ class Keeper {
     return ok();
   }
 
-  void listen() {
-    std::array<char, 4096> buffer;
-    const ssize_t bytes =
-        ::recv(engine_.qemu->console().get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
-    if (bytes > 0) annex_->printed.append({buffer.data(), static_cast<size_t>(bytes)});
-  }
-
-  // Gives the time at which to go on.
-  Instant type(Instant now) {
-    if (to_type_.empty()) {
-      uint64_t position = annex_->keys_taken;
-      to_type_ = annex_->typed.read(position);
-      annex_->keys_taken = position;
-    }
-    if (to_type_.empty()) return kNever;
-    const ssize_t bytes = ::send(engine_.qemu->console().get(), to_type_.data(), to_type_.size(),
-                                 MSG_DONTWAIT | MSG_NOSIGNAL);
-    to_type_.erase(0, std::max<ssize_t>(bytes, 0));
-    return now + 10ms;
-  }
-
   const GuestRegion& region_;
   const Arena& arena_;
   const Boot boot_;
@@ -463,6 +444,7 @@ class Keeper {
   const Doorbell agent_{Fd(kAgentDoorbellFd)};
   Watch watch_;
   Port port_;
+  Terminal terminal_{annex_};
   std::unique_ptr<Drive> drive_;  // Null if it has no disk.
   Engine engine_;
   Engine retired_;  // It takes a while to die, so the guest runs first.
@@ -475,7 +457,6 @@ class Keeper {
   Instant serve_at_ = kNever;
   Instant give_up_at_ = kNever;
   Instant counted_until_{};
-  std::string to_type_;
 };
 
 Status keep(const GuestRegion& region, const Arena& arena, const std::string& badge,
@@ -499,7 +480,7 @@ Status keep_guest(const std::string& badge, const std::string& bridge) {
   ASSIGN_OR_RETURN(const Arena arena, Arena::map(Fd(kFramesFd), Fd(kLedgerFd)));
   Status ending = keep(region, arena, badge, bridge);
   Annex(region)->last_words = message_of(ending).substr(0, Annex::kMaxLastWordsBytes);
-  if (!region.control().retired && wait_for(kAgentProcessFd, POLLIN, 0s))
+  if (!region.control().retired && is_orphaned())
     ending.Update(start_sweeper(badge));
   return ending;
 }

@@ -45,7 +45,7 @@ std::optional<std::string> Pager::trailer() const {
 }
 
 // The agent may be replacing pages meanwhile. If so it says which, and `catch_up` comes later.
-Status Pager::map(const Ram* predecessor, absl::FunctionRef<void()> meanwhile) {
+Status Pager::map(const ProcessMemory* predecessor, absl::FunctionRef<void()> meanwhile) {
   std::vector<Run> shared;
   std::vector<PageNumber> carried;
   for (uint32_t number = 0; number < ram_pages_; ++number) {
@@ -59,7 +59,7 @@ Status Pager::map(const Ram* predecessor, absl::FunctionRef<void()> meanwhile) {
   // Only a fork that was cut short leaves any.
   std::array<std::byte, kPageBytes> bytes{};
   for (const PageNumber page : carried) {
-    if (predecessor == nullptr || !predecessor->bytes().read(page, bytes))
+    if (predecessor == nullptr || !predecessor->read(page, bytes))
       return error(Code::kInternal, "the guest's memory has died with its QEMU");
     RETURN_IF_ERROR(ram_.copy_in(page, bytes));
     has_copy_.insert(raw(page));

@@ -40,7 +40,7 @@ class Pager {
   // they are all here.
   bool has_frames();
   // Then this gives it them, and the private pages that a stopped `predecessor` has.
-  Status map(const Ram* predecessor, absl::FunctionRef<void()> meanwhile);
+  Status map(const ProcessMemory* predecessor, absl::FunctionRef<void()> meanwhile);
   bool mapped() const { return mapped_; }
   // The bytes after the RAM. Empty while some have yet to come.
   std::optional<std::string> trailer() const;

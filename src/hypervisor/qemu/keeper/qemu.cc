@@ -331,6 +331,18 @@ Result<uint64_t> Qemu::order(Order::Kind kind, std::span<const Order::Run> runs,
   return answer;
 }
 
+// Linux takes a leap of 20 s for a hung processor. That much is a pause by an operator, or hosts that
+// disagree about the time.
+Status Qemu::make_up_for_stop(Duration& epoch, bool is_new) {
+  constexpr Duration kLongestLeap = 15s;
+  const Duration time_of_day = std::chrono::system_clock::now().time_since_epoch();
+  ASSIGN_OR_RETURN(const uint64_t clock_ns, order(Order::kAdvanceClock));
+  const Duration clock(clock_ns);
+  if (is_new || std::chrono::abs(time_of_day - epoch - clock) > kLongestLeap)
+    epoch = time_of_day - clock;
+  return order(Order::kAdvanceClock, {}, (time_of_day - epoch).count()).status();
+}
+
 // State.
 
 Result<std::string> Qemu::stop() {

@@ -9,6 +9,8 @@
 
 namespace caravan::qemu {
 
+inline constexpr const char* kAnchorThread = "caravan-anchor";  // See Anchor.
+
 // The descriptors that QEMU starts with.
 enum QemuFd : int {
   kMonitorFd = 3,

@@ -1,5 +1,5 @@
-// The shim is preloaded into stock QEMU. Apart from disk_bounce.cc it is one
-// thread, which does for the keeper the few things that a process can do only to itself.
+// The shim is preloaded into stock QEMU. Apart from disk_bounce.cc and an Anchor's thread, it is
+// one thread, which does for the keeper the few things that a process can do only to itself.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -14,6 +14,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 #include <csignal>
 #include <span>
 
@@ -127,6 +128,16 @@ void* serve(void*) {
   ::_exit(1);  // The keeper has died.
 }
 
+void* do_nothing(void*) {
+  for (;;) ::sleep(UINT_MAX);
+}
+
+void start_thread(const char* name, void* (*work)(void*)) {
+  pthread_t thread{};
+  if (::pthread_create(&thread, nullptr, work, nullptr) != 0) ::_exit(1);
+  ::pthread_setname_np(thread, name);
+}
+
 // To catch the kernel's faults, as KVM needs, takes root or leave to open /dev/userfaultfd. Without
 // either it catches those of user mode, which are all that TCG makes.
 void catch_faults() {
@@ -153,9 +164,8 @@ void catch_faults() {
   sigset_t before;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  pthread_t thread{};
-  if (::pthread_create(&thread, nullptr, serve, nullptr) != 0) ::_exit(1);
-  ::pthread_setname_np(thread, "caravan-shim");
+  start_thread("caravan-shim", serve);
+  start_thread(kAnchorThread, do_nothing);
   // A terminal sends these to the agent's whole group, and they are meant for the agent.
   for (const int signal : {SIGHUP, SIGINT}) ::sigaddset(&before, signal);
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);

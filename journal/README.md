@@ -99,7 +99,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | [real-guests.md](real-guests.md), [qemu-again.md](qemu-again.md) | Stock QEMU behind the boundary; its clones, mappings, processor and clock |
 | [qemu-isolation.md](qemu-isolation.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, and what users met |
 | [frames-as-requests.md](frames-as-requests.md) | How a QEMU guest is lent through the clients' queue |
-| [held-qemu.md](held-qemu.md) | How a guest that stands still outlives its QEMU |
+| [held-qemu.md](held-qemu.md) | How a guest that stands still outlives its QEMU and its keeper |
+| [real-guests-measured.md](real-guests-measured.md) | Real guests beside their goals: Redis, PostgreSQL, a large guest and KVM |
 | [disks-again.md](disks-again.md) | How disks are saved, what an old or replaced folder does to them, and a first run beside stock QEMU |
 | [deadline.md](deadline.md) | The first design of a drain with a deadline |
 | [roll-without-a-spare.md](roll-without-a-spare.md) | The first design for rolling a full site |

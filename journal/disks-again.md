@@ -30,6 +30,9 @@ An independent check found the first two of these on the day that disks came bac
   The keeper does not do this unasked, since a state folder that has only been renamed would be made again at its old path.
 - A folder that no VM can be made of was left alone, and its host was called empty. Now it is named among what the host still has.
 
+A VM whose state folder was not mounted was called `lost`, and to delete it as such erased its disk once the folder was back. The host cannot know better, since all its notes are in that folder.
+So the VM's record now says that it has a disk. Such a VM is `unknown` while its host lacks it, and only `--force` deletes it. The price is that force is also needed after a host has really been reinstalled.
+
 ## Tests
 
 The shelved tests used Debian alone, took 500 to 650 s, and needed 260 s more for the image and its template. An image with busybox and QEMU's guest agent builds in 8 s and becomes a template in 15 to 25 s.
@@ -49,11 +52,4 @@ moved 5 times, was stopped 4 times, and lost no flushed block. At first that tes
 | 20 | Caravan | 174 | 29.4 | 90 | 853 | 6,212 |
 | 20 | stock, one at a time | over 170 | not finished when the run was ended | | | |
 
-**So there is still no comparison for 20 guests.** The times say only that twenty emulators do not fit on so busy a machine. Run `bench/qemu` on a quiet one.
-
-## What is still to do
-
-- That comparison, and every figure for PostgreSQL, which no image here has.
-- Nothing has run under KVM since the port. The emulated host of `tests/kvm` took 3 minutes to start an agent at this load, and its QEMU then missed the keeper's limit for an answer. That folder is still only in the parent of 51e53c37.
-- A deadline's plan counts no disks, since the census has no figure for them.
-- A VM whose state folder is not mounted is called `lost` ([open.md](open.md)).
+Those times say only that twenty emulators do not fit on so busy a machine. [real-guests-measured.md](real-guests-measured.md) has a quiet one's, and what is still to do.

@@ -33,7 +33,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
-1. **A VM with a disk is called `lost` while its host runs without its state folder, and is `stopped` once that is back,** against P9. A deletion meanwhile erases the disk. Its record would have to say that it has one, so that it could be `unknown`. The test is `test_a_vm_whose_state_folder_is_not_mounted_is_not_called_lost`.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends
@@ -53,7 +52,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A client waits for too long, or its request fails
 
-1. **If a lent guest's keeper dies on the source, the guest has no network until the commit, and loses its memory unless that comes,** against P3. The keeper has the tap, and holds the QEMU that has the private pages ([held-qemu.md](held-qemu.md)). The test is `test_a_lent_guest_outlives_its_process_on_the_source[keeper-a]`.
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
 1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced. The drill `many_writers` of `tests/check` stages that, and its three runs committed with waits of at most 0.3 s, so no test can be expected to fail.
 1. **On a very busy machine, a way back that falls to 200 kbit/s can keep a client waiting for just over a second.** A loan may take about 0.9 s of that by design. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle` failed in 1 run of 20 at a load of 115, with 1.026 s.

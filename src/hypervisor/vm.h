@@ -128,7 +128,9 @@ class Vm {
   bool runnable() const { return (alive() && !execution_.dying()) || outlives_process(); }
   // A copy that was not executing when its process died is whole, however long it takes to start
   // another.
-  bool outlives_process() const { return (is_away() || awaits_process) && execution_.restartable(); }
+  bool outlives_process() const {
+    return (is_away() || awaits_process) && execution_.restartable();
+  }
   bool mortal() const { return !execution_.memory_outlives_process(); }
   bool whole() const {
     return alive() || outlives_process() || is<copy_state::Saved>() || powered_off();

@@ -283,7 +283,8 @@ bool Source::stalled() const {
 // without its memory must end the migration now.
 void Source::mourn_those_at_home() {
   for (const GuestIndex guest : mortals()) {
-    if (!group()[guest]->alive() && !group()[guest]->outlives_process() && !protocol_.state().facts.trouble &&
+    if (!group()[guest]->alive() && !group()[guest]->outlives_process() &&
+        !protocol_.state().facts.trouble &&
         is<source_loan::Home, source_loan::Reconciling>(protocol_.loan(guest)))
       tell(Died{guest});
   }

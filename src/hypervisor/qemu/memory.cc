@@ -26,7 +26,8 @@ class Memory::Window {
   std::shared_ptr<const ProcessMemory> current() {
     const std::lock_guard lock(mutex_);
     const int anchor = annex_->anchor;
-    if (const int pid = anchor != 0 ? anchor : annex_->qemu_pid.load(); !qemu_ || qemu_->pid() != pid)
+    if (const int pid = anchor != 0 ? anchor : annex_->qemu_pid.load();
+        !qemu_ || qemu_->pid() != pid)
       qemu_ = std::make_shared<ProcessMemory>(pid, annex_->ram_address);
     return qemu_;
   }

@@ -375,7 +375,8 @@ class Keeper {
 
   Status introduce_by_console() {
     Shell shell(annex_->printed, terminal_.keys(), [this](Instant until) { return attend(until); });
-    ASSIGN_OR_RETURN(const Mac mac, give_identity(shell, *engine_.qemu, /*is_fork=*/!annex_.state().empty(),
+    ASSIGN_OR_RETURN(const Mac mac,
+                     give_identity(shell, *engine_.qemu, /*is_fork=*/!annex_.state().empty(),
                                    boot_.init, label_.ready_on.data()));
     annex_->address = shell.address().pack();
     port_.expect(mac);
@@ -388,7 +389,9 @@ class Keeper {
     const Instant now = Clock::now();
     Qemu* const qemu = engine_.qemu.get();
     until = std::min({until, serve_at_, give_up_at_, watch_.look(now)});
-    if (running_) until = std::min({until, port_.deliver(qemu->network(), now), terminal_.type(qemu->console(), now)});
+    if (running_)
+      until = std::min(
+          {until, port_.deliver(qemu->network(), now), terminal_.type(qemu->console(), now)});
 
     enum { kBell, kAgent, kUplink, kAwaited, kFaults, kCard, kConsole, kProcess };
     std::array<pollfd, 8> watched{};
@@ -480,8 +483,7 @@ Status keep_guest(const std::string& badge, const std::string& bridge) {
   ASSIGN_OR_RETURN(const Arena arena, Arena::map(Fd(kFramesFd), Fd(kLedgerFd)));
   Status ending = keep(region, arena, badge, bridge);
   Annex(region)->last_words = message_of(ending).substr(0, Annex::kMaxLastWordsBytes);
-  if (!region.control().retired && is_orphaned())
-    ending.Update(start_sweeper(badge));
+  if (!region.control().retired && is_orphaned()) ending.Update(start_sweeper(badge));
   return ending;
 }
 

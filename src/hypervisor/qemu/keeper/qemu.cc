@@ -331,8 +331,8 @@ Result<uint64_t> Qemu::order(Order::Kind kind, std::span<const Order::Run> runs,
   return answer;
 }
 
-// Linux takes a leap of 20 s for a hung processor. That much is a pause by an operator, or hosts that
-// disagree about the time.
+// Linux takes a leap of 20 s for a hung processor. That much is a pause by an operator, or hosts
+// that disagree about the time.
 Status Qemu::make_up_for_stop(Duration& epoch, bool is_new) {
   constexpr Duration kLongestLeap = 15s;
   const Duration time_of_day = std::chrono::system_clock::now().time_since_epoch();

@@ -58,8 +58,8 @@ class Qemu {
   // seen nothing of the guest's and is trusted. From then on it may say anything.
   Status seal();
 
-  // Under TCG its clock stands still with the guest, so this puts that forward. The `epoch` is as in
-  // StateHeader, and is set anew for a guest that `is_new` or has stood for long.
+  // Under TCG its clock stands still with the guest, so this puts that forward. The `epoch` is as
+  // in StateHeader, and is set anew for a guest that `is_new` or has stood for long.
   Status make_up_for_stop(Duration& epoch, bool is_new);
   // Stops the guest, and gives the state of its processors and devices.
   Result<std::string> stop();

@@ -103,10 +103,10 @@ def to_disk_ledger(stage):
     return rounds(stage, one_to_disk, *KEYS)
 
 
-def shut_down(stage, hosts, saw, apart=0, point=None, release=lambda: None):
+def shut_down(stage, hosts, saw, apart=0, point=None, release=lambda: None, faults=True):
     """They shut down as systemd would have it, perhaps under a fault. Each is then switched off."""
     rng, cluster = stage.rng, stage.cluster
-    if rng.random() < 0.5:
+    if faults and rng.random() < 0.5:
         kinds = "cut reset no_etcd no_etcd_replies isolate member_kill etcd_freeze".split()
         strike(stage, rng.choice(kinds), *rng.sample("ab", 2))
     agents = {host: cluster.processes[host] for host in hosts}
@@ -125,7 +125,7 @@ def shut_down(stage, hosts, saw, apart=0, point=None, release=lambda: None):
         return not agents
 
     outages = []
-    wait_for(all_are_off, rng.choice((1, 8)), 0.005)
+    wait_for(all_are_off, rng.choice((1, 8) if faults else (1, 8, 40)), 0.005)
     stage.healing.close()
     wait_for(all_are_off, 20, 0.005)
     while outages:  # One that waits for its peer gets that back.

@@ -3,23 +3,51 @@
 import collections
 import concurrent.futures
 import random
+import signal
 import threading
 import time
 
-from cluster import SHORT_LIFE_S
-from drills_emptying import leave_room, ledgers_on_a, rounds, running
+from cluster import SHORT_LIFE_S, wait_for
+from drills_emptying import leave_room, ledgers_on_a, rounds, running, strike
 from drills_service import KEYS, shut_down, shut_down_in_a_move, take_stock, under_faults
+from plan import DESTINATION_POINTS, SOURCE_POINTS
 from record import HOSTS
 
+LINK_FAULTS = "cut cut_one_way reset no_etcd no_etcd_replies isolate".split()
 MEMBER_FAULTS = "member_kill member_freeze etcd_freeze no_etcd no_etcd_replies".split()
+
+
+def shut_down_into_trouble(stage, saw):
+    """A fault strikes at some step of the move that the shutdown itself has begun."""
+    rng, cluster = stage.rng, stage.cluster
+    point = rng.choice((*SOURCE_POINTS, *DESTINATION_POINTS))
+    holders = "bc" if point in DESTINATION_POINTS else "a"
+    markers = [cluster.scratch / f"points-{host}" / point for host in holders]
+    for marker in markers:
+        marker.touch()
+
+    def strike_there():
+        held = wait_for(lambda: [host for host in holders if cluster.is_stopped(host)], 3, 0.002)
+        for marker in markers:
+            marker.unlink(missing_ok=True)
+        for kind in rng.sample(LINK_FAULTS, rng.randint(1, 2)) if held else ():
+            strike(
+                stage, kind, *rng.sample(["a", rng.choice("bc") if holders == "a" else held[0]], 2)
+            )
+        for host in holders:
+            cluster.processes[host].send_signal(signal.SIGCONT)
+
+    shut_down(stage, "a", saw, point=point, release=strike_there, faults=False)
 
 
 def one_timed_shutdown(stage, saw):
     rng = stage.rng
     leave_room(stage, room := rng.choice((0, 0, 13)))
     with ledgers_on_a(stage, 4, saw) as vms:
-        if not room and rng.random() < 0.4:
+        if not room and rng.random() < 0.25:
             shut_down_in_a_move(stage, vms, saw, mbit=100)
+        elif rng.random() < 0.6:
+            shut_down_into_trouble(stage, saw)
         else:
             shut_down(stage, rng.choice(("a", "a", "ab", "abc")), saw, apart=rng.uniform(0, 0.5))
         saw["moved"].append(sum(host != "a" for host in take_stock(stage, vms, saw).values()))

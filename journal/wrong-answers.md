@@ -101,7 +101,7 @@ file for them. The test is `test_a_host_with_a_damaged_template_is_named_and_can
 ## A host that is awaited and has no record
 
 A host that joined after the snapshot is awaited if a neighbour remembers it, and has no record until it reports. Only `vm list` said that it might lack something.
-`host list`, `template list` and `migration list` left the host out without a word. Worse, `drain --selector rack=7` emptied the rack's other hosts and exited with 0, so the rack could have been switched off under that host's VMs.
+`host list`, `template list`, `migration list` and the page left the host out without a word. Worse, `drain --selector rack=7` emptied the rack's other hosts and exited with 0, so the rack could have been switched off under that host's VMs.
 
 We weighed draining the known hosts and exiting with 5. But an awaited host's labels may be out of date even where it has a record, and a roll already waits for the recovery.
 So the selector is refused, and the operator can name the hosts. The listings learn of a recovery by a plain read, since they poll, and an ordered one would write to etcd's log each time.

@@ -16,13 +16,14 @@ const MOST_LARGE_TILES = 300;
 
 export const load = (get) => get("overview");
 
-export function draw({ hosts, migrations, rolls, only_host }) {
+export function draw({ hosts, migrations, rolls, only_host, gaps }) {
   const running = migrations.filter(isRunning).sort((a, b) => b.in_doubt - a.in_doubt);
   const ended = migrations.filter((status) => !isRunning(status)).slice(0, 5);
   const hint = [`This is ${only_host} alone. For every host, run `, h("code", "caravan web")];
   // An empty div holds each place, so that the search box is never replaced under its user.
   return [
     heading("Fleet", null, only_host && hint),
+    h("div", gaps !== "" && h("p.notice.bad", "Warning: Caravan ", gaps)),
     summary(hosts, running),
     h("div", certificateNotice(hosts)),
     h("div", hurryCard(hosts)),

@@ -6,6 +6,7 @@
 #include "base/signals.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/ignorance.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
 #include "control/roll/roll_store.h"
@@ -50,6 +51,10 @@ class FleetOutlook final : public Outlook {
  private:
   Result<Overview> read_overview() const {
     Overview overview;
+    const Status known =
+        check_every_host_known(client_.store(), "be sure to show every host", /*ordered=*/false);
+    if (!absl::IsFailedPrecondition(known)) RETURN_IF_ERROR(known);
+    overview.gaps = message_of(known);
     ASSIGN_OR_RETURN(overview.hosts, list_hosts(client_));
     ASSIGN_OR_RETURN(overview.migrations,
                      list_migrations(client_, {.limit = Overview::kMostEnded, .all_open = true}));

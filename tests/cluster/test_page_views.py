@@ -5,6 +5,7 @@ tests/sim/timeline_test.cc has the exact times.
 
 from harness import apply_herd, fetch, wait_until
 from harness.intruder import etcdctl
+from test_generations import wait_until_it_remembers
 from test_page import browser  # noqa: F401
 
 
@@ -50,3 +51,15 @@ def test_the_page_shows_a_deadline_and_what_has_been_saved(cluster, web, browser
     cluster.cli("drain", "a", "--to-disk")
     browser.wait_for("p.notice", "saved, and not running")
     browser.wait_for("dd.note", "going by the last one")
+
+
+def test_the_page_says_that_it_may_lack_an_awaited_host(cluster, web, browser):  # noqa: F811
+    a = cluster.add_host("a")
+    snapshot = cluster.snapshot()
+    late = cluster.add_host("late")
+    wait_until_it_remembers(a, "late")
+    late.kill_agent()
+    cluster.restore(snapshot, disks_lost=True)
+    cluster.await_recovery(but=["late"])
+    browser.open(web.address)
+    browser.wait_for("p.notice", "has yet to hear from late")

@@ -60,6 +60,7 @@ void add_page(HttpServer& server, Outlook& outlook) {
     ASSIGN_OR_RETURN(Overview overview, outlook.overview());
     for (api::Host& host : overview.hosts) host.clear_templates();
     return json_reply({{"only_host", overview.only_host},
+                       {"gaps", overview.gaps},
                        {"rolls", progress_of(std::move(overview.rolls))},
                        {"hosts", as_json(overview.hosts)},
                        {"migrations", summaries_of(std::move(overview.migrations))}});

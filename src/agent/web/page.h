@@ -18,6 +18,7 @@ struct Overview {
   std::vector<api::Migration> migrations;
   std::vector<api::Roll> rolls;  // Each site's current one.
   std::string only_host;         // Set by an agent, which tells of itself alone.
+  std::string gaps;              // Why it may lack some hosts, if it may.
 };
 
 struct HostDetail {

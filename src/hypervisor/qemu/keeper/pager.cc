@@ -74,6 +74,7 @@ Status Pager::catch_up() {
   annex_.replaced().harvest([&](PageNumber page) {
     if (raw(page) >= ram_pages_) return;
     stale.push_back(page);
+    settled_in_ = std::min(settled_in_, raw(page));
     has_copy_.erase(raw(page));
   });
   return ram_.drop(stale);
@@ -200,7 +201,7 @@ void Pager::take_copy(PageNumber page) {
   }
 }
 
-// A private page that has come from another host would cost the guest two faults, one at a time.
+// A page that has come by a move or in a checkpoint would cost the guest two faults, one at a time.
 // So a resident is given them all unasked, and writable. See journal/real-guests.md.
 Result<Instant> Pager::settle_in_some(Instant now) {
   constexpr int kPagesAtOnce = 128;

@@ -1,0 +1,47 @@
+# The third check of 0.3.0: large guests, joins and shutdowns that move VMs
+
+[The second check](check-of-saves-disks-and-upgrades.md) left out guests of 4 GiB, `join`, renewals by the members and `shutdown_deadline`. An AI model that had written none of those
+gave [tests/check](../tests/check/README.md) drills for them. Its verdicts are model-labelled. The machine had 32 cores and a load of 40 to 240.
+
+**In no trial was an acknowledged write lost, a refused write executed, or a VM run twice.**
+
+| build | drill | trials | migrations | faults | findings |
+| --- | --- | --- | --- | --- | --- |
+| 004da969 | three guests of 4 GiB, one under `redis-benchmark`, some drains with a deadline | 2 | 37 | 50 | none |
+| 004da969 | shutdowns with `shutdown_deadline` | 25 | 225 | 330 | none |
+| 004da969 | 114 joins on 62 tokens, and certificates that last 80 s | 1 | 22 | 20 | none |
+| 004da969 | deadlines and splits | 1 | 33 | 12 | none |
+
+The large guests acknowledged 350,000 writes of the ledgers. Their worst stall in a drain was 0.1 to 1.5 s, faults and the busy machine included.
+
+The first seven trials of shutdowns are not counted. They passed, but no shutdown had moved a VM, since the trial's cluster had a rule. The drill now stops short if nothing moves.
+
+## What staging by hand found
+
+The checker mended both itself, so the mends have had no independent check.
+
+- A renamed host [was called empty](bug-host-mistaken-for-empty.md#with-a-new-name-as-well), which had passed for a limit of the design.
+- After a restore, `drain --selector` exited with 0 for a rack that had a silent host, and [most listings left that host out](wrong-answers.md#a-host-that-is-awaited-and-has-no-record) without a word.
+
+## The exceptions that the promises have gained since 0.2.0
+
+| exception | verdict |
+| --- | --- |
+| P1: damage to a lent QEMU guest may reach a client before the audit finds it. | It hides no bug, but it is a price of the loan, and another protocol could avoid it. A guest that ran only after its audit would have no such case. |
+| P7: of two groups with one template, the later waits if that pays. | It is stronger than before. |
+| P8: `--deadline`, a split and a roll commit in parts. | They stand. A roll splits unasked, but only a host whose VMs fit on no one neighbour. |
+| P13: a save needs `--force` if its host failed as it resumed. | It stands, since nothing shows whether the VMs ran. |
+| P13: VMs stay stopped if the disk and the registry fail together at the commit. | It stands, since data comes before availability. |
+| A cordoned host *admits* no VM, where it *took* none. | It stands, since `host cordon` names those that are on their way. |
+
+## Tests that could fail by luck
+
+The tests that are new since 0.2.0 were read, but for those that run only on request and some without threads. Eight readings of an event, a log, a listing or freed frames came just after their action, and now wait.
+One test gave itself 8 s to pause a drain, and now has 30 s. None of these was seen to fail: 93 new cases passed twice with nine workers on three cores, and the new C++ tests with threads passed 8 to 20 times on two.
+Neither run had sanitizers.
+
+## What was not checked
+
+- KVM, and `template copy --selector` under faults.
+- A host that joins in a drill starts no agent, so the members renewed only certificates that an operator had issued.
+- A power cut here drops nothing that a disk has yet to sync.

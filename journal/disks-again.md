@@ -31,7 +31,7 @@ An independent check found the first two of these on the day that disks came bac
 - A folder that no VM can be made of was left alone, and its host was called empty. Now it is named among what the host still has.
 
 A VM whose state folder was not mounted was called `lost`, and to delete it as such erased its disk once the folder was back. The host cannot know better, since all its notes are in that folder.
-So the VM's record now says that it has a disk. Such a VM is `unknown` while its host lacks it, and only `--force` deletes it. The price is that force is also needed after a host has really been reinstalled.
+So the VM's record now says that it has a disk. Such a VM is `unknown` while its host lacks it, only `--force` deletes it, and no drain calls its host empty. The price is that force is also needed after a host has really been reinstalled.
 
 ## Tests
 

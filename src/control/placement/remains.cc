@@ -53,8 +53,9 @@ bool lags_a_commit(const Client& client, const AgentClient::Vms& held) {
 }
 
 // For VMs that the registry gave the host, and that it lacks. They may have moved or been deleted
-// since.
-void account_for(const Client& client, const std::vector<std::string>& absent, Remains& remains) {
+// since. A disk may be on the host all the same, in a state folder that is not mounted.
+void account_for(const Client& client, const std::string& host,
+                 const std::vector<std::string>& absent, Remains& remains) {
   const Result<std::vector<Sighting>> sightings = look_for_names(client, absent);
   if (!sightings.ok()) {
     remains.unknown_vms = absent;
@@ -62,7 +63,10 @@ void account_for(const Client& client, const std::vector<std::string>& absent, R
   }
   for (const Sighting& each : *sightings) {
     if (each.vm.state() == api::Vm::LOST) remains.lost_vms.push_back(each.vm.name());
-    if (each.vm.state() == api::Vm::UNKNOWN) remains.unknown_vms.push_back(each.vm.name());
+    if (each.vm.state() != api::Vm::UNKNOWN) continue;
+    const bool may_be_here = each.record.has_disk() && each.record.host() == host;
+    (may_be_here ? remains.vms : remains.unknown_vms).push_back(each.vm.name());
+    remains.empty &= !may_be_here;
   }
 }
 
@@ -89,7 +93,7 @@ Result<Remains> look_once(const Client& client, const AgentClient& agent,
   std::erase_if(absent, [&](const auto& vm) {
     return std::ranges::count(remains.vms, vm) + std::ranges::count(remains.saved_vms, vm) > 0;
   });
-  account_for(client, absent, remains);
+  account_for(client, agent.host(), absent, remains);
   return remains;
 }
 

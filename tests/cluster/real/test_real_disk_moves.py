@@ -7,6 +7,7 @@ import signal
 import pytest
 from faults.catalogue import MODES
 from faults.rig import FaultPoints
+from harness.cli import FAILED
 from harness.daemon import wait_until
 from harness.memory import MIB
 
@@ -210,3 +211,16 @@ def test_every_kind_of_drain_takes_running_and_stopped_disks(cloud, words):
     assert {name: vm["state"] for name, vm in vms.items()} == {"db": "running", "off": "stopped"}
     assert words[0] == "fleet" or {vm["host"] for vm in vms.values()} == {"b"}
     stopped.assert_kept()
+
+
+@pytest.mark.thorough
+def test_a_host_that_lacks_the_folder_of_a_disk_that_moved_there_is_not_empty(cloud, tmp_path):
+    host = cloud.add_stocked_host("b")
+    Machine(cloud, "db")
+    cloud.move(["db"], "b")
+    host.kill()
+    host.state_dir.rename(tmp_path / "away")
+    host.start()
+    assert cloud.placement() == {("b", "unknown")}
+    report = cloud.cli("drain", "b", expect=FAILED)
+    assert not report["source_empty"] and report["remaining_vms"] == ["db"]

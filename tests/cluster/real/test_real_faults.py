@@ -173,3 +173,19 @@ def test_a_guest_runs_on_when_its_agent_freezes_with_it_stopped(qemu):
             qemu.hosts["a"].thaw()
             dump.kill()
         qemu.move(["web"], "b")
+
+
+@pytest.mark.thorough
+def test_a_paused_guest_that_has_lost_its_keeper_while_away_can_move_again(pair):
+    with Scribes(pair, PAIR):
+        pair.cli("vm", "pause", "child")
+        keeper = pair.processes_of("child", "a")["keeper"]
+        with held_at(pair, "b", "proposing"):
+            os.kill(keeper, signal.SIGKILL)
+            pair.hosts["b"].kill()
+            pair.hosts["b"].start()
+        wait_until(lambda: pair.vms()["child"]["state"] == "paused", "the child to be at home")
+        assert pair.vms()["child"]["host"] == "a"
+        pair.move(PAIR, "b")
+        pair.cli("vm", "resume", "child")
+    assert_all_ends(pair)

@@ -140,14 +140,8 @@ Result<SharedFile> SharedFile::map(Fd file) {
   return mapped;
 }
 
-bool SharedFile::unmap_some(size_t most) {
-  if (bytes_.empty()) return false;
-  const size_t kept = (bytes_.size() - 1) / most * most;
-  ::munmap(bytes_.data() + kept, bytes_.size() - kept);
-  bytes_ = bytes_.first(kept);
-  return kept > 0;
+SharedFile::~SharedFile() {
+  if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
 }
-
-SharedFile::~SharedFile() { unmap_some(bytes_.size()); }
 
 }  // namespace caravan

@@ -74,9 +74,6 @@ class SharedFile {
   SharedFile& operator=(SharedFile&&) = delete;
   ~SharedFile();
 
-  // Unmaps up to `most` bytes, a whole number of pages, from the end. Returns whether any are left.
-  bool unmap_some(size_t most);
-
   int fd() const { return file_.get(); }
   size_t size() const { return bytes_.size(); }
 

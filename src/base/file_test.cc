@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <optional>
+
 #include "base/ids.h"
 
 namespace caravan {
@@ -10,15 +12,14 @@ namespace {
 
 bool mapped(std::byte* page) { return ::msync(page, kPageBytes, MS_ASYNC) == 0; }
 
-TEST(SharedFile, IsUnmappedFromTheEndInSlices) {
-  SharedFile file = *SharedFile::map(*create_memory_file("sliced", 5 * kPageBytes));
-  std::byte* const start = file.at(0);
-  for (const size_t pages_left : {4, 2, 0}) {
-    EXPECT_EQ(file.unmap_some(2 * kPageBytes), pages_left > 0);
-    for (size_t page = 0; page < 5; ++page)
-      EXPECT_EQ(mapped(start + page * kPageBytes), page < pages_left);
-  }
-  EXPECT_FALSE(file.unmap_some(2 * kPageBytes));
+TEST(SharedFile, IsUnmappedOnlyByItsLastOwner) {
+  std::optional first(*SharedFile::map(*create_memory_file("moved", 2 * kPageBytes)));
+  std::byte* const last_page = first->at(kPageBytes);
+  std::optional second(*std::move(first));
+  first.reset();
+  EXPECT_TRUE(mapped(last_page));
+  second.reset();
+  EXPECT_FALSE(mapped(last_page));
 }
 
 }  // namespace

@@ -62,10 +62,6 @@ class Arena {
   }
   void prefetch_flag(FrameId frame) const { __builtin_prefetch(&flag(frame)); }
 
-  // Unmapping takes time for every page that was touched, so one who is done with the arena but has
-  // other duties lets go of it in slices. Returns whether there are more.
-  bool unmap_some() { return frames_.unmap_some(4 * kHugePageBytes); }
-
   const SharedFile& frames_file() const { return frames_; }
   const SharedFile& ledger_file() const { return ledger_; }
 

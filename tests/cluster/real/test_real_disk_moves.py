@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 from faults.catalogue import MODES
 from faults.rig import FaultPoints
+from harness.cli import FAILED
 from harness.daemon import wait_until
 from harness.memory import MIB
 
@@ -71,7 +73,8 @@ def test_a_base_may_take_longer_than_a_guest_has_to_boot(cloud):
 
 
 @pytest.mark.thorough
-def test_a_lent_guests_writes_are_on_its_sources_disk(cloud):
+@pytest.mark.parametrize("keeper_dies", [False, True])
+def test_a_lent_guests_writes_are_on_its_sources_disk(cloud, keeper_dies):
     cloud.add_stocked_host("b")
     cloud.cli("template", "create", "sand", "--host", "a", "--size", "1GiB")
     idle = ("--private-fraction", 0.5, "--writes-per-s", 0, "--reads-per-s", 0)
@@ -100,6 +103,9 @@ def test_a_lent_guests_writes_are_on_its_sources_disk(cloud):
         ledger.wait_for_answers(2)
         cloud.network.heal()
         write_on_loan(id)
+        if keeper_dies:
+            os.kill(cloud.processes_of("db", "a")["keeper"], signal.SIGKILL)
+            write_on_loan(id)
         cloud.hosts["b"].kill()
         ledger.wait_for_answers(2)
         cloud.hosts["b"].start()
@@ -205,3 +211,16 @@ def test_every_kind_of_drain_takes_running_and_stopped_disks(cloud, words):
     assert {name: vm["state"] for name, vm in vms.items()} == {"db": "running", "off": "stopped"}
     assert words[0] == "fleet" or {vm["host"] for vm in vms.values()} == {"b"}
     stopped.assert_kept()
+
+
+@pytest.mark.thorough
+def test_a_host_that_lacks_the_folder_of_a_disk_that_moved_there_is_not_empty(cloud, tmp_path):
+    host = cloud.add_stocked_host("b")
+    Machine(cloud, "db")
+    cloud.move(["db"], "b")
+    host.kill()
+    host.state_dir.rename(tmp_path / "away")
+    host.start()
+    assert cloud.placement() == {("b", "unknown")}
+    report = cloud.cli("drain", "b", expect=FAILED)
+    assert not report["source_empty"] and report["remaining_vms"] == ["db"]

@@ -154,6 +154,6 @@ Three tests failed in one whole run of 004da969, having passed before.
 
 | test | cause | mend |
 | --- | --- | --- |
-| `Bench.FailsWhenTheDrainDoesNotEndAsExpected`, under the thread sanitizer | The member died in 8 of 120 runs of that benchmark. The sanitizer could not see that gRPC's queue orders the start of an operation before its event, and reported a race between the two. Any test with a member could have failed so. | `tests/tsan/runtime.cc` shows it that order, tag by tag. Nothing is suppressed. |
+| `Bench.FailsWhenTheDrainDoesNotEndAsExpected`, under the thread sanitizer | The member died in 8 of 120 runs of that benchmark. The sanitizer could not see that gRPC's queue orders the start of an operation before its event, and reported a race between the two. Any test with a member could have failed so. | `tests/tsan/runtime.cc` shows it that order, tag by tag. Nothing is suppressed, and 120 runs of 120 then passed. |
 | `CrowdingTest`, under the same | The fixture was its own server, and began to be destroyed while that ran. | The server stops first. |
 | `test_a_viewer_sees_everything_but_memory_and_changes_nothing` | It compared two readings of `host list`. A host notes its link's rate up to 5 s after a migration, which is the likely difference; the log was cut. | The viewer's reading is compared with two equal ones around it. It passed 20 times of 20 under the address sanitizer. |

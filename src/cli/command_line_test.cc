@@ -6,7 +6,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/views/vocabulary.h"
-#include "control/client/labels.h"
+#include "registry/records/labels.h"
 
 namespace caravan {
 namespace {

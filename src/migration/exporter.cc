@@ -374,7 +374,11 @@ bool Exporter::may_send_noise(const Message& message) {
 // What can land while the destination builds its tables and starts the guests.
 policy::PageSources Exporter::early_pages(size_t room) {
   policy::PageSources sources;
-  if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
+  const bool slow_to_start =
+      source_.terms().commit_each && group_.size() > policy::kBootBoundGuests;
+  if (!slow_to_start &&
+      policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS)
+    return {};
   sources.emplace_back(policy::Shares{});
   const uint32_t mapped = copies_ahead_ ? sender_.guests_mapped() : 0;
   while (sent_early_ < mapped && pages_left(GuestIndex{sent_early_}) == 0) ++sent_early_;

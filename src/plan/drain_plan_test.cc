@@ -121,6 +121,29 @@ TEST_F(DrainPlanTest, AWaveKeepsAFamilyTogether) {
   EXPECT_THAT(waves[0].vms, ElementsAre("db-0", "db-1"));
 }
 
+TEST_F(DrainPlanTest, ADisksWritesCountAndItsBaseOnceForEachHostThatLacksIt) {
+  const DiskLoads disks = {{"web-0", {1, "base", 100}}, {"web-1", {2, "base", 100}}};
+  api::Host holder = host_with("c", 0);
+  api::Template& image = *holder.add_templates();
+  image.set_digest(group_.pools(0).digest());
+  image.set_on_disk(true);
+  const SiteView site("a", {host_with("b", 0), holder});
+  const auto bytes = [&](const std::string& host, bool started, const api::Drain& so_far = {}) {
+    std::vector<WaveLoad> waves = {
+        {.started = started, .vms = {{"web-0", 0}, {"web-1", 0}, {"web-2", 0}}, .host = host}};
+    add_disks(waves, disks, group_, site, so_far);
+    const auto each = waves[0].vms | std::views::values;
+    return std::vector(each.begin(), each.end());
+  };
+  EXPECT_THAT(bytes("b", false), ElementsAre(101, 2, 0));
+  EXPECT_THAT(bytes("b", true), ElementsAre(100, 0, 0));
+  EXPECT_THAT(bytes("c", false), ElementsAre(1, 2, 0));
+  api::Drain so_far;
+  so_far.add_legs()->set_destination("b");
+  so_far.mutable_legs(0)->add_committed_vms("web-1");
+  EXPECT_THAT(bytes("b", false, so_far), ElementsAre(1, 2, 0));
+}
+
 TEST(Waves, AVmIsInTimeOnlyIfAllBeforeItAreSentWithSlack) {
   const WaveLoad wave{100, 0s, true, 100, {{"a", 100}, {"b", 100}}};
   EXPECT_THAT(in_time({wave}, 2s), IsEmpty());
@@ -132,7 +155,12 @@ TEST(Waves, AVmIsInTimeOnlyIfAllBeforeItAreSentWithSlack) {
 TEST(Waves, SmallVmsGoAtThePaceThatTheirWaveHasShown) {
   WaveLoad wave{.bytes_per_s = 1e9, .started = true};
   for (int i = 0; i < 1000; ++i) wave.vms.emplace_back(std::to_string(i), 1000);
-  EXPECT_LT(in_time({wave}, 10s).size(), 250);
+  EXPECT_LT(in_time({wave}, 10s).size(), 350);
+  wave.boot_of_a_vm = 12ms;
+  EXPECT_THAT(in_time({wave}, 10s), IsEmpty());
+  wave.booted = true;
+  EXPECT_EQ(in_time({wave}, 10s).size(), 134);  // At 72 ms each.
+  wave.boot_of_a_vm = 1ms;
   wave.moved = 500;
   wave.seconds = 1;
   EXPECT_EQ(in_time({wave}, 10s).size(), 1000);

@@ -5,16 +5,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "registry/records/rules.h"
+
 namespace caravan {
 
 Bindings bindings_of(const std::string& vm, const std::map<std::string, std::string>& labels,
                      const std::vector<api::Rule>& rules) {
   Bindings bindings;
   for (const api::Rule& rule : rules) {
-    const std::map<std::string, std::string> selector(rule.selector().begin(),
-                                                      rule.selector().end());
-    if (!labels.empty() && std::ranges::includes(labels, selector))
-      bindings.push_back({vm, rule.name(), rule.kind()});
+    if (selects(rule, labels)) bindings.push_back({vm, rule.name(), rule.kind()});
   }
   return bindings;
 }

@@ -25,8 +25,6 @@ using Bindings = std::vector<Binding>;
 Bindings bindings_of(const std::string& vm, const std::map<std::string, std::string>& labels,
                      const std::vector<api::Rule>& rules);
 
-// The proviso that changes with the rules. It is empty in a fleet that has never had one.
-inline constexpr const char* kEditionProviso = "edition";
 // The proviso that stands while a command has that host's turn. See rule_store.h.
 inline std::string turn_proviso(const std::string& host) { return "turn/" + host; }
 

@@ -22,11 +22,12 @@ constexpr double kUsefulShareOfLink = 0.85;
 constexpr Duration kWaveOverhead = 400ms;
 constexpr int kRoundTripsOfAWave = 10;
 constexpr Duration kCommitTime = 300ms;
-// Among small VMs the processors set the pace, and not the link. So a VM is taken to need this long
-// until its wave shows better, and the destination to start all processes before the first commits.
+// Among small VMs the processors set the pace, and not the link. So until its wave shows better, a
+// VM is taken to need this long, or so many times its boot.
 constexpr Duration kTimeOfAVm = 20ms;
+constexpr int kBootsOfAMove = 6;
+constexpr int kFewestBoots = 100;  // A wave of fewer spends most of that time on its admission.
 constexpr double kWeightOfThatGuess = 16;  // In VMs.
-constexpr Duration kStartOfAVm = 5ms;
 
 int64_t priority_of(const std::string& vm, const Priorities& priorities) {
   const auto found = priorities.find(vm);
@@ -46,6 +47,16 @@ uint64_t shared_bytes(const api::Census& group, const api::Host& host = {}) {
   uint64_t pages = 0;
   for (const auto& guest : group.guests()) pages += guest.private_pages();
   return need_bytes(group, host) - pages * kPageBytes;
+}
+
+// False for VMs that name none, as stopped ones do.
+bool has_templates_of(const api::Census& group, const api::Host& host) {
+  auto templates = group.pools() | std::views::filter(&api::Census::Pool::is_template);
+  return !templates.empty() && std::ranges::all_of(templates, [&](const api::Census::Pool& pool) {
+    return std::ranges::any_of(host.templates(), [&](const api::Template& image) {
+      return image.digest() == pool.digest() && image.on_disk();
+    });
+  });
 }
 
 // What VMs cost the link for each one that is saved. The cheapest first save the most, but a busy
@@ -221,8 +232,23 @@ std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census&
   return waves;
 }
 
+// Its planner makes no estimate before that.
+bool has_booted(const api::Migration& wave) {
+  return wave.seconds_left() > 0 || std::ranges::any_of(wave.guests(), [](const auto& guest) {
+           return guest.phase() > api::Migration::Guest::COPYING;
+         });
+}
+
+Duration boot_of_a_vm(const api::Migration& wave) {
+  return from_seconds(wave.seconds()) / std::max(wave.vms_size(), kFewestBoots);
+}
+
 WaveLoad load_of(const api::Migration& wave) {
-  WaveLoad load{.started = true, .shared_bytes = wave.remaining_bytes(), .seconds = wave.seconds()};
+  WaveLoad load{.started = true,
+                .shared_bytes = wave.remaining_bytes(),
+                .seconds = wave.seconds(),
+                .booted = has_booted(wave),
+                .host = wave.destination()};
   for (int i = 0; i < std::min(wave.guests_size(), wave.vms_size()); ++i) {
     const uint64_t bytes = wave.guests(i).remaining_bytes();
     if (wave.guests(i).phase() == api::Migration::Guest::SETTLED) {
@@ -244,11 +270,32 @@ std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census&
   for (const Leg& wave : waves) {
     const api::Census part = part_of(group, VmNames(wave.vms.begin(), wave.vms.end()));
     WaveLoad& load = loads.emplace_back();
+    load.host = wave.host;
     load.shared_bytes = shared_bytes(part, site.host(wave.host));
     for (const std::string& vm : wave.vms) load.vms.emplace_back(vm, private_bytes[vm]);
     site.note_arrival(wave.host, part);
   }
   return loads;
+}
+
+void add_disks(std::vector<WaveLoad>& waves, const DiskLoads& disks, const api::Census& group,
+               const SiteView& site, const api::Drain& so_far) {
+  std::set<std::pair<std::string, std::string>> bases;  // Each after the host that has it.
+  for (const api::Migration& leg : so_far.legs()) {
+    for (const std::string& vm : leg.committed_vms()) {
+      if (disks.contains(vm)) bases.emplace(leg.destination(), disks.at(vm).base);
+    }
+  }
+  for (WaveLoad& wave : waves) {
+    for (auto& [vm, bytes] : wave.vms) {
+      const auto disk = disks.find(vm);
+      if (disk == disks.end()) continue;
+      if (!wave.started) bytes += disk->second.written_bytes;  // A migration counts them itself.
+      if (bases.emplace(wave.host, disk->second.base).second &&
+          !has_templates_of(part_of(group, VmNames{vm}), site.host(wave.host)))
+        bytes += disk->second.base_bytes;
+    }
+  }
 }
 
 VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthRates& growth) {
@@ -261,11 +308,14 @@ VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthR
     };
     const Duration trips = kRoundTripsOfAWave * wave.round_trip;
     if (!wave.started) left_s -= to_seconds(kWaveOverhead + trips);
-    if (wave.moved == 0) left_s -= to_seconds(kStartOfAVm) * static_cast<double>(wave.vms.size());
+    const Duration guess = std::max(kTimeOfAVm, kBootsOfAMove * wave.boot_of_a_vm);
     const double pace_s =
-        (kWeightOfThatGuess * to_seconds(kTimeOfAVm) + (wave.moved > 0 ? wave.seconds : 0)) /
+        (kWeightOfThatGuess * to_seconds(guess) + (wave.moved > 0 ? wave.seconds : 0)) /
         (kWeightOfThatGuess + static_cast<double>(wave.moved));
+    const double unbooted = wave.booted ? 0 : static_cast<double>(wave.vms.size());
+    const double once_booted_s = left_s - unbooted * to_seconds(wave.boot_of_a_vm);
     send(wave.shared_bytes);
+    left_s = std::min(left_s, once_booted_s);
     for (const auto& [vm, bytes] : wave.vms) {
       const double at_most_s = left_s - pace_s;
       send(bytes);

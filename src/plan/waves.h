@@ -24,6 +24,13 @@ std::vector<Leg> place_what_fits(const api::Census& group, const Priorities& pri
 std::vector<Leg> cut_into_waves(const std::vector<Leg>& legs, const api::Census& group,
                                 const api::DrainOrder& order, const GrowthRates& growth);
 
+// How long a destination takes to start each process of a wave, which it does before the first VM
+// commits. That is the first sign of how short of processors the hosts are.
+inline constexpr Duration kUsualBoot = 3ms;
+inline constexpr Duration kSlowestBoot = 20ms;
+bool has_booted(const api::Migration& wave);
+Duration boot_of_a_vm(const api::Migration& wave);  // So far.
+
 // What is left to send of a wave. Its shared frames go first, and then one VM after another.
 struct WaveLoad {
   double bytes_per_s = 0;
@@ -33,12 +40,26 @@ struct WaveLoad {
   std::vector<std::pair<std::string, uint64_t>> vms;
   size_t moved = 0;    // Those are no longer among `vms`.
   double seconds = 0;  // Since it started.
+  bool booted = false;
+  std::string host;
+  Duration boot_of_a_vm = kUsualBoot;
 };
 // Of one that has been admitted.
 WaveLoad load_of(const api::Migration& wave);
 // Of waves that have yet to start. They have no rate yet.
 std::vector<WaveLoad> loads_of(const std::vector<Leg>& waves, const api::Census& group,
                                SiteView site);
+
+// What a VM's disk adds to its move.
+struct DiskLoad {
+  uint64_t written_bytes = 0;
+  std::string base;  // The digest of its template's disk, which crosses once for each host.
+  uint64_t base_bytes = 0;
+};
+using DiskLoads = std::map<std::string, DiskLoad>;  // By VM.
+// A host has a base if it has the template, or if `so_far` has moved a VM with that base there.
+void add_disks(std::vector<WaveLoad>& waves, const DiskLoads& disks, const api::Census& group,
+               const SiteView& site, const api::Drain& so_far);
 
 // Those that will have committed within `time`, with some slack.
 // A VM grows while it waits for its turn, by so many bytes a second.

@@ -97,6 +97,28 @@ def test_a_vm_that_needs_its_command_holds_up_no_other(cluster):
     assert cluster.vms()["web-1"]["host"] == "a"
 
 
+def test_a_wave_that_stays_unconfirmed_lets_its_other_vms_go_elsewhere(cluster):
+    add(cluster, "a")
+    b = add(cluster, "b", "1GiB")
+    add(cluster, "c")
+    names = apply_herd(cluster, count=3, size="2MiB", writes_per_s=0)
+    reached = b.stop_at("confirmed")
+    wave = cluster.cli("drain", "a", "--deadline", "1h", "--bandwidth", "2mbit", "--detach")
+    reached()
+
+    def on_c():
+        return {name for name, vm in cluster.vms().items() if vm["host"] == "c"}
+
+    def held():
+        return set(cluster.migration(wave["id"])["quarantined_vms"])
+
+    wait_until(lambda: on_c() and on_c() | held() == set(names), "the others to reach c")
+    assert held() and not held() & on_c()
+    b.thaw()
+    wait_until(lambda: cluster.placement() == {("b", "running"), ("c", "running")}, "its word")
+    wait_until(lambda: not cluster.hosts["a"].copies(), "the source to free its copies")
+
+
 def lift_limits(cluster):
     for leg in cluster.cli("migration", "list"):
         if leg["state"] == "copying":

@@ -136,7 +136,8 @@ def test_a_shutdown_that_has_time_moves_what_fits_and_saves_the_rest(cluster, ob
     cluster.add_host("b", memory="48MiB")  # About half of the VMs fit there.
     names = apply_herd(cluster, size="16MiB", private_fraction=0.5, writes_per_s=0)
     if obstacle == "a rule":
-        cluster.cli("vm", "label", "web-0", "role=till")
+        for name in names[:-2]:
+            cluster.cli("vm", "label", name, "role=till")
         cluster.cli("rule", "create", "tills", "--stay", "role=till")
     with Writers(cluster, names) as writers:
         if obstacle == "no member":
@@ -145,7 +146,10 @@ def test_a_shutdown_that_has_time_moves_what_fits_and_saves_the_rest(cluster, ob
         if obstacle == "no member":
             cluster.etcd.start()
         a.start()
-        wait_for(cluster, *((host, "running") for host in ("a" if obstacle else "ab")))
+        hosts = "a" if obstacle == "no member" else "ab"
+        wait_for(cluster, *((host, "running") for host in hosts))
+        if obstacle == "a rule":
+            assert [name for name, vm in cluster.vms().items() if vm["host"] == "b"] == names[-2:]
         writers.wait_for_answers()
     writers.assert_nothing_lost()
     assert a.show()["state"] == "ready"

@@ -114,6 +114,25 @@ TEST_F(Draining, UnderADeadlineNoVmStartsBeforeOneOfHigherPriorityHasMoved) {
   }
 }
 
+TEST_F(Draining, ACrowdsPagesGoWhileItsProcessesStartAndNoneIsCalledInTimeOnTrust) {
+  const Names vms = make_guests(120, 0.25);
+  destination.freezes_new_copies = true;
+  order.set_destination(destination.name());
+  order.set_deadline_ms(3'000);
+  give(source);
+  const auto drain = [&] { return source.agent().drains().status(id).value(); };
+  AWAIT(drain().vms_late_size() > 0);
+  EXPECT_GT(drain().legs(0).private_pages_sent(), 0);
+  EXPECT_EQ(drain().vms_in_time_size(), 0);
+
+  destination.freezes_new_copies = false;
+  for (const std::string& vm : vms) {
+    world.scheduler.thaw(copy(vm, destination).process());
+    copy(vm, destination).ring();
+  }
+  EXPECT_EQ(whole_of(await_last_leg(source, id)).committed_vms_size(), 120);
+}
+
 TEST_F(Draining, OutlastsAnOutageOfTheRegistryBetweenTwoWaves) {
   const Names vms = make_guests(2, 0.5);
   order.set_deadline_ms(60'000);

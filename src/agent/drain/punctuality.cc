@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "agent/disks/vm_disks.h"
 #include "base/units.h"
+#include "hypervisor/disk/overlay.h"
 #include "plan/fate.h"
 #include "registry/records/entries.h"
 
@@ -16,11 +18,20 @@ void Punctuality::observe(Host& host) {
   constexpr Duration kInterval = 250ms;
   if (host.lock.now() < next_look_) return;
   next_look_ = host.lock.now() + kInterval;
-  const Locked locked(host.lock);
+  std::map<std::string, VmFolder> folders;
+  Locked locked(host.lock);
   for (const auto& [name, vm] : host.hypervisor.vms()) {
     const uint64_t first = first_splits_.try_emplace(name, vm->splits()).first->second;
     grown_bytes_[name] = (vm->splits() - std::min(first, vm->splits())) * kPageBytes;
     growth_bytes_per_s_[name] = vm->splits_per_s() * kPageBytes;
+    if (vm->disk() == nullptr) continue;
+    disks_[name].base = vm->disk()->base_digest();
+    folders.emplace(name, host.disks->folder_of(vm->metadata().id));
+  }
+  locked.unlock();
+  for (const auto& [name, folder] : folders) {
+    disks_[name].written_bytes = folder.overlay_bytes();
+    disks_[name].base_bytes = disk::stored_bytes(folder.path() / disk::kBaseFile);
   }
 }
 
@@ -29,6 +40,10 @@ void Punctuality::follow(const api::Migration& leg, Instant now) {
   if (now <= deadline_)
     moved_in_time_.insert(leg.committed_vms().begin(), leg.committed_vms().end());
   const bool dry_run = order_.options().dry_run();
+  if (!dry_run && !leg.guests().empty() && !booted_.contains(leg.id())) {
+    boot_of_a_vm_ = std::max(boot_of_a_vm(leg), has_booted(leg) ? Duration() : boot_of_a_vm_);
+    if (has_booted(leg)) booted_.insert(leg.id());
+  }
   if (dry_run ? leg.state() != api::Migration::FITS : leg.remaining_bytes() == 0) return;
   auto rate = static_cast<double>(leg.rate_bytes_per_s());
   if (leg.bandwidth_bits_per_s() > 0)
@@ -70,9 +85,11 @@ void Punctuality::judge(const std::vector<Leg>& admitted, Instant now, bool move
   const bool dry_run = order_.options().dry_run();
   if (!moves_over && status.saves().empty() && (dry_run || bytes_per_s_ == 0)) return;
   std::vector<WaveLoad> waves = loads(admitted, status);
+  add_disks(waves, disks_, group_, first_site_, status);
   for (WaveLoad& wave : waves) {
     wave.bytes_per_s = bytes_per_s_;
     wave.round_trip = round_trip_;
+    wave.boot_of_a_vm = boot_of_a_vm_;
   }
   const Duration left = dry_run ? order_.deadline_ms() * 1ms : deadline_ - now;
   VmNames punctual = in_time(waves, left, growth_bytes_per_s_);

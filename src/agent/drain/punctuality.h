@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,7 @@ class Punctuality {
 
   // These waves follow those that have been admitted.
   void expect(const std::vector<Leg>& waves, const SiteView& site);
-  // Notes how the VMs grow. Call it without the lock.
+  // Notes how the VMs and their disks grow. Call it without the lock.
   void observe(Host& host);
   const GrowthRates& growth() const { return growth_bytes_per_s_; }
   void follow(const api::Migration& leg, Instant now);
@@ -41,10 +42,13 @@ class Punctuality {
   std::map<std::string, uint64_t> first_splits_;  // By VM, like the next two.
   std::map<std::string, uint64_t> grown_bytes_;
   GrowthRates growth_bytes_per_s_;
+  DiskLoads disks_;
   Instant next_look_{};
   double bytes_per_s_ = 0;
   Duration round_trip_{};
-  VmNames moved_in_time_;  // Or saved.
+  Duration boot_of_a_vm_ = order_.options().dry_run() ? kUsualBoot : kSlowestBoot;
+  std::set<std::string> booted_;  // The ids of legs.
+  VmNames moved_in_time_;         // Or saved.
 };
 
 }  // namespace caravan

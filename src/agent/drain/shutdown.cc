@@ -4,19 +4,22 @@
 
 #include <algorithm>
 
-#include "plan/rules.h"
 #include "registry/records/entries.h"
+#include "registry/records/rules.h"
 
 namespace caravan {
 
 void drain_before_shutdown(Host& host, Drains& drains, Duration deadline, Drain::Listener on_leg) {
   const Instant limit = host.lock.now() + deadline;
+  const Result<HostRegistry::Bound> bound = host.registry.bound_vms();
+  if (!bound.ok()) return spdlog::warn("no VM is moved: {}", message_of(bound.status()));
   api::DrainOrder order;
   order.set_to_disk(true);
-  order.set_deadline_ms(std::max<int64_t>(1, deadline / 1ms));
+  order.set_deadline_ms(std::max<int64_t>(1, (limit - host.lock.now()) / 1ms));
   order.set_no_cordon(true);
-  // A host may not read the rules, so the registry is to let VMs move only if there are none.
-  (*order.mutable_provisos())[kEditionProviso] = "";
+  // Only a command can take the turns that keep VMs apart, so all that a rule selects are saved.
+  order.mutable_held()->Assign(bound->vms.begin(), bound->vms.end());
+  (*order.mutable_provisos())[kEditionProviso] = bound->edition;
 
   // A leg may wait for the registry for ever, while a save always ends.
   const auto is_over = [&](const api::Drain& drain) {

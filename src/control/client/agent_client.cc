@@ -187,6 +187,8 @@ Status AgentClient::sample_migration(
   return heard ? ok() : ending;
 }
 
+Result<api::Host> AgentClient::await_host() const { return work(&Stub::GetHost, {}); }
+
 Result<api::Census> AgentClient::get_census() const {
   return checked(work(&Stub::GetCensus, {}, allowance_for(kWalkBytes)), host_);
 }

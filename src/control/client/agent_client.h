@@ -72,6 +72,7 @@ class AgentClient {
                           const std::function<bool(const api::Migration&)>& on_status) const;
 
   // Work.
+  Result<api::Host> await_host() const;  // `get_host`, for an agent that is known to be busy.
   Result<api::Census> get_census() const;
   Result<api::HostCheck> check_host() const;
   Result<api::Emptiness> check_empty(bool keeps_disk = false) const;

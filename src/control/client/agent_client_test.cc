@@ -2,10 +2,11 @@
 
 #include <grpcpp/server_builder.h>
 
+#include <atomic>
 #include <thread>
 
 #include "base/testing.h"
-#include "control/client/client.h"
+#include "control/client/hosts.h"
 #include "registry/store/memory_store.h"
 
 namespace caravan {
@@ -25,7 +26,10 @@ class HungAgent final : public api::Agent::Service {
     return must(client.agent("a"));
   }
 
-  grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
+  void miss_the_next_question() { busy_ = true; }
+
+  grpc::Status GetHost(grpc::ServerContext* call, const api::Empty*, api::Host* host) override {
+    if (busy_.exchange(false)) return hang(*call);
     host->add_templates()->set_name("web");
     return {};
   }
@@ -48,6 +52,7 @@ class HungAgent final : public api::Agent::Service {
     return grpc::Status::CANCELLED;
   }
 
+  std::atomic<bool> busy_ = false;
   int port_ = 0;
   std::unique_ptr<grpc::Server> server_ =
       grpc::ServerBuilder()
@@ -61,6 +66,20 @@ class AgentClientTest : public testing::Test {
   Client client_{std::make_shared<MemoryStore>(), nullptr};
   HungAgent hung_;
 };
+
+TEST_F(AgentClientTest, ABusyAgentIsWaitedForWhileTheRegistryHearsIt) {
+  const AgentClient agent = hung_.join(client_);
+  hung_.miss_the_next_question();
+  EXPECT_EQ(must(await_agent(client_, agent)).templates_size(), 1);
+
+  hung_.miss_the_next_question();
+  EXPECT_THAT(await_agent(client_, agent, /*given_up=*/[] { return true; }),
+              FailsWith(Code::kUnavailable, "does not answer"));
+
+  must(client_.registry().sign_off({"a", 1}));
+  hung_.miss_the_next_question();
+  EXPECT_THAT(await_agent(client_, agent), FailsWith(Code::kUnavailable, "does not answer"));
+}
 
 TEST_F(AgentClientTest, WorkThatHangsEndsAndNamesTheLikelyCause) {
   const AgentClient agent = hung_.join(client_).within(200ms);

@@ -1,6 +1,7 @@
 #include "control/client/hosts.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/ids.h"
 #include "control/client/parallel.h"
@@ -35,8 +36,26 @@ Result<std::vector<api::Host>> published_hosts(const Client& client, const HostP
   return hosts;
 }
 
-api::Host ask_agent(const Client& client, const api::Host& host) {
-  Result<api::Host> figures = client.agent(host).get_host();
+// A dead agent's port refuses at once, and the registry soon stops hearing a frozen one.
+Result<api::Host> await_agent(const Client& client, const AgentClient& agent,
+                              const std::function<bool()>& given_up) {
+  const Instant began = Clock::now();
+  Result<api::Host> figures = agent.get_host();
+  if (client.is_direct() || Clock::now() - began < AgentClient::kAnswerTimeout / 2) return figures;
+  const Instant limit = began + allowance_for();
+  for (Result<api::Host> again = figures;
+       absl::IsUnavailable(again.status()) && Clock::now() < limit && !(given_up && given_up()) &&
+       client.registry().is_alive(agent.host()).value_or(false);
+       std::this_thread::sleep_for(100ms)) {
+    again = agent.within(limit - Clock::now()).await_host();
+    if (again.ok()) return again;
+  }
+  return figures;
+}
+
+api::Host ask_agent(const Client& client, const api::Host& host, bool patiently) {
+  const AgentClient agent = client.agent(host);
+  Result<api::Host> figures = patiently ? await_agent(client, agent) : agent.get_host();
   if (figures.ok() && figures->name() == host.name())
     return with_figures(host, *std::move(figures));
   api::Host silent = with_figures(host, {});

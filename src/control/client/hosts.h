@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "control/client/client.h"
-#include "control/client/labels.h"
+#include "registry/records/labels.h"
 #include "registry/records/listing.h"
 
 namespace caravan {
@@ -28,7 +28,11 @@ Result<api::Host> show_host(const Client& client, const std::string& name);
 
 // As they last published themselves, for every host that is picked. This asks no agent.
 Result<std::vector<api::Host>> published_hosts(const Client& client, const HostPick& pick = {});
+// Its figures. An agent that is slow while the registry hears it is only busy, and so gets as long
+// as for work, unless the caller has `given_up`.
+Result<api::Host> await_agent(const Client& client, const AgentClient& agent,
+                              const std::function<bool()>& given_up = {});
 // The same host with its agent's figures of this moment, or UNREACHABLE.
-api::Host ask_agent(const Client& client, const api::Host& host);
+api::Host ask_agent(const Client& client, const api::Host& host, bool patiently = false);
 
 }  // namespace caravan

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "control/client/hosts.h"
-#include "control/client/labels.h"
 #include "control/client/namesakes.h"
 #include "control/client/sightings.h"
 #include "control/client/templates.h"
@@ -15,6 +14,7 @@
 #include "registry/records/access.h"
 #include "registry/records/host_removal.h"
 #include "registry/records/keys.h"
+#include "registry/records/labels.h"
 #include "registry/recovery/generation.h"
 #include "registry/recovery/roll_call.h"
 #include "registry/store/guarded_store.h"

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/units.h"
+#include "control/client/hosts.h"
 #include "control/client/migrations.h"
 #include "control/client/sightings.h"
 #include "control/placement/rule_store.h"
@@ -117,7 +118,7 @@ Result<Migration> start_migration(const Client& client, const std::string& sourc
                                   const GivenUp& given_up, const BeforeStart& before_start) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(source));
   // All that can take long comes before the last look at the turns and at the caller.
-  RETURN_IF_ERROR(agent.get_host().status());
+  RETURN_IF_ERROR(await_agent(client, agent, given_up).status());
   api::StartMigrationRequest of_the_living = request;
   RETURN_IF_ERROR(forget_lost(client, source, of_the_living));
   std::vector<std::string> destinations;

@@ -153,11 +153,22 @@ Result<std::vector<api::Host>> read_neighbours(const Client& client, const api::
   for (auto& [name, host] : site) hosts.push_back(std::move(host));
   rank(hosts, estimate_footprint(source), source.name());
   if (!ask) return hosts;
-  std::vector<api::Host> best(hosts.begin(), hosts.begin() + std::min(hosts.size(), kShortList));
-  best = map_in_parallel(best, [&](const api::Host& host) {
-    const bool open = host.state() == api::Host::READY || host.state() == api::Host::CLOSED;
-    return open ? ask_agent(client, host) : host;
-  });
+  const std::vector<api::Host> published(hosts.begin(),
+                                         hosts.begin() + std::min(hosts.size(), kShortList));
+  const auto ask_all = [&](bool patiently) {
+    return map_in_parallel(published, [&](const api::Host& host) {
+      const bool open = host.state() == api::Host::READY || host.state() == api::Host::CLOSED;
+      return open ? ask_agent(client, host, patiently) : host;
+    });
+  };
+  std::vector<api::Host> best = ask_all(/*patiently=*/false);
+  // One that is slow is passed over only for another that will do.
+  const auto fits = [group = estimate_footprint(source)](const api::Host& host) {
+    return assess(group, host).fits();
+  };
+  if (std::ranges::none_of(best, fits) &&
+      !std::ranges::equal(best, published, {}, &api::Host::state, &api::Host::state))
+    best = ask_all(/*patiently=*/true);
   std::ranges::move(best, hosts.begin());
   return hosts;
 }
@@ -165,7 +176,7 @@ Result<std::vector<api::Host>> read_neighbours(const Client& client, const api::
 Result<GivenOrder> give_order(const Client& client, const Wish& wish) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(wish.source));
   // All that can take long comes before the last look at the turns and at the caller.
-  ASSIGN_OR_RETURN(const api::Host source, agent.get_host());
+  ASSIGN_OR_RETURN(const api::Host source, await_agent(client, agent, wish.given_up));
   api::StartMigrationRequest whole = request_to_drain(
       wish.order.destination(), {wish.order.staying().begin(), wish.order.staying().end()},
       wish.order.options());

@@ -16,18 +16,6 @@ namespace {
 // Rewritten by each deletion, so that a late copy of the write that added a rule cannot bring it
 // back. No rule can have its name.
 constexpr const char* kDeletions = "/caravan/rules/~deletions";
-// A proviso that has a new value after each new rule or change of labels.
-
-Result<std::string> read_edition(Store& store) {
-  ASSIGN_OR_RETURN(const Snapshot found,
-                   store.read({KeyRange::only(keys::proviso(kEditionProviso))}));
-  return found.value_of(keys::proviso(kEditionProviso));
-}
-
-Status validate_rule(const api::Rule& rule, const std::string& key) {
-  if (key != keys::rule(rule.name())) return invalid("it is the record of '{}'", rule.name());
-  return check_name("rule", rule.name());
-}
 
 // Each of `vms` names the host at which it is to be counted. A lost VM binds nothing, but losses
 // are looked for only on the hosts that are `suspect`.
@@ -190,34 +178,11 @@ Status put_in_force(Store& store) {
   return ok();
 }
 
-Result<RuleList> list_rules(Store& store) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store.read({KeyRange::under(keys::rule())}));
-  RuleList list;
-  for (const std::string& name : names_under(snapshot, keys::rule())) {
-    Result<api::Rule> rule = decode<api::Rule>(snapshot, keys::rule(name), validate_rule);
-    if (rule.ok()) {
-      list.rules.push_back(*std::move(rule));
-    } else {
-      list.damaged[name] = error(Code::kDataLoss,
-                                 "{}; no VM moves until that rule is deleted, so run `caravan rule "
-                                 "delete {}`, and create it again",
-                                 message_of(rule.status()), name);
-    }
-  }
-  return list;
-}
-
 Result<RuleList> describe_rules(const Client& client) {
   ASSIGN_OR_RETURN(RuleList list, list_rules(client.store()));
   ASSIGN_OR_RETURN(const RuleMap map, map_fleet(client, list.rules));
   for (api::Rule& rule : list.rules) rule = map.describe(rule);
   return list;
-}
-
-Result<std::vector<api::Rule>> read_rules(Store& store) {
-  ASSIGN_OR_RETURN(RuleList list, list_rules(store));
-  if (!list.damaged.empty()) return list.damaged.begin()->second;
-  return std::move(list.rules);
 }
 
 Result<RuleMap> read_rule_map(const Client& client) {

@@ -9,24 +9,17 @@
 #include <vector>
 
 #include "control/client/client.h"
-#include "control/client/labels.h"
 #include "control/placement/lease.h"
 #include "plan/rules.h"
+#include "registry/records/rules.h"
 
 namespace caravan {
 
 // ALREADY_EXISTS if the name stands for another rule.
 Status add_rule(Store& store, const api::Rule& rule);
 Status delete_rule(Store& store, const std::string& name);
-struct RuleList {
-  std::vector<api::Rule> rules;
-  std::map<std::string, Status> damaged;  // By name.
-};
-Result<RuleList> list_rules(Store& store);
-// The same, with each rule's VMs and the hosts on which it is broken.
+// As `list_rules`, with each rule's VMs and the hosts on which it is broken.
 Result<RuleList> describe_rules(const Client& client);
-// For whoever must keep them. It fails if one is damaged, since to pass over that would break it.
-Result<std::vector<api::Rule>> read_rules(Store& store);
 // Follows a new rule, or a change of labels. Once it returns, a command that had read the earlier
 // ones has started its migration, or will read them again, or is refused.
 Status put_in_force(Store& store);

@@ -122,7 +122,7 @@ Status HostTask::check_selected() const {
   // A hook that has run may have changed them.
   if (options().selector().empty() || host.hook_began_unix_ms() != 0) return ok();
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
-  ASSIGN_OR_RETURN(const api::Host now, agent.get_host());
+  ASSIGN_OR_RETURN(const api::Host now, await_agent(client, agent));
   if (matches(now, selector_of(options()))) return ok();
   return error(Code::kFailedPrecondition, "its agent does not have the labels of the selector");
 }
@@ -240,7 +240,7 @@ Status HostTask::drain() const {
 Status HostTask::choose_targets(Wish& wish) const {
   constexpr size_t kMostAlternatives = 12;  // Each is noted as a doubling.
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
-  ASSIGN_OR_RETURN(const api::Host self, agent.get_host());
+  ASSIGN_OR_RETURN(const api::Host self, await_agent(client, agent));
   ASSIGN_OR_RETURN(const api::Census group, agent.survey({}));
   ASSIGN_OR_RETURN(const std::vector<api::Host> neighbours, read_neighbours(client, self));
   ASSIGN_OR_RETURN(RuleMap rules, read_rule_map(client));

@@ -17,12 +17,12 @@
 #include <vector>
 
 #include "base/status.h"
-#include "control/client/labels.h"
 #include "control/roll/doubling.h"
 #include "plan/layout.h"
 #include "plan/rules.h"
 #include "proto/agent.pb.h"
 #include "proto/fleet.pb.h"
+#include "registry/records/labels.h"
 
 namespace caravan {
 

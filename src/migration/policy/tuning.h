@@ -88,6 +88,8 @@ inline constexpr Duration kLongestPathForHeadStart = 1500us;
 // The destination takes longer to get ready than a link this fast takes to carry the maps, so pages
 // fill the gap.
 inline constexpr double kMapBoundPagesPerS = 10'000;
+// On any link it takes longer to start so many guests, and the first commits wait for that.
+inline constexpr size_t kBootBoundGuests = 100;
 
 // ---- The credit of lent guests
 

@@ -74,6 +74,7 @@ class Rules {
       case Request::kExpireEvents:
       case Request::kOwnTemplates:
       case Request::kOwnVms:
+      case Request::kFindBound:
       case Request::kTombstones:
       case Request::kOpenIds:
       case Request::kExpireMigrations:

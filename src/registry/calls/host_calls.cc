@@ -11,6 +11,7 @@
 #include "registry/records/keys.h"
 #include "registry/records/listing.h"
 #include "registry/records/ports.h"
+#include "registry/records/rules.h"
 #include "registry/records/saves.h"
 #include "registry/recovery/stamps.h"
 #include "registry/store/guarded_store.h"
@@ -98,6 +99,11 @@ class Call {
             vector_of(request.tombstone_unless_moved().vms()), {}, {}));
       case Request::kOwnVms:
         return give(registry_.vms_on(host));
+      case Request::kFindBound: {
+        RETURN_IF_ERROR(give(read_edition(store_)));  // First, so that any later change voids it.
+        ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, registry_.vms_on(host));
+        return give(find_bound(store_, vms));
+      }
       case Request::kLocate: {
         const std::vector<records::Vm> vms = vector_of(request.locate().vms());
         // First, since a host has its VMs recorded before it ceases to be awaited.

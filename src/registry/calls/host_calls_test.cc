@@ -3,6 +3,7 @@
 #include "registry/calls/calls_testing.h"
 #include "registry/calls/write_budget.h"
 #include "registry/records/keys.h"
+#include "registry/records/rules.h"
 
 namespace caravan {
 namespace {
@@ -64,6 +65,25 @@ TEST_F(Calls, AHostLearnsNeitherTheUidsNorTheTokenOfAnother) {
   EXPECT_EQ(must(c_.host("a")).record.badge(), "");
   EXPECT_THAT(must(c_.locate(group_on({"a"}, 2, "vm", /*uid=*/2))), IsEmpty());
   EXPECT_THAT(must(b_.locate(vms_)), SizeIs(2));
+}
+
+TEST_F(Calls, AHostLearnsWhichOfItsOwnVmsARuleSelects) {
+  open_migration();
+  must(change_labels(*store_, vms_[1], {.set = {{"role", "db"}}}));
+  EXPECT_EQ(must(a_.bound_vms()).edition, "");
+  EXPECT_THAT(must(a_.bound_vms()).vms, IsEmpty());
+
+  api::Rule rule;
+  rule.set_name("dbs");
+  (*rule.mutable_selector())["role"] = "db";
+  must(store_->transact({.writes = {{keys::rule("dbs"), rule.SerializeAsString()},
+                                    {keys::proviso(kEditionProviso), "7"}}}));
+  EXPECT_EQ(must(a_.bound_vms()).edition, "7");
+  EXPECT_THAT(must(a_.bound_vms()).vms, ElementsAre("vm1"));
+  EXPECT_THAT(must(c_.bound_vms()).vms, IsEmpty());
+
+  must(store_->transact({.writes = {{keys::rule("dbs"), "damaged"}}}));
+  EXPECT_THAT(a_.bound_vms(), FailsWith(Code::kDataLoss, "dbs"));
 }
 
 TEST_F(Calls, ALateAdditionDoesNotBringBackWhatWasRemovedSince) {

@@ -200,6 +200,12 @@ Result<bool> HostRegistry::tombstone_unless_moved(Vms vms) {
   return yes_in(call([&](Request& r) { set_vms(r.mutable_tombstone_unless_moved(), vms); }));
 }
 
+Result<HostRegistry::Bound> HostRegistry::bound_vms() {
+  ASSIGN_OR_RETURN(const auto names, names_in(call(&Request::mutable_find_bound)));
+  if (names.empty()) return incomplete();
+  return Bound{names.front(), {names.begin() + 1, names.end()}};
+}
+
 Result<std::vector<records::Vm>> HostRegistry::own_vms() {
   return vms_in(call(&Request::mutable_own_vms));
 }

@@ -72,6 +72,12 @@ class HostRegistry {
   Status tombstone_vms(Vms vms);
   Result<bool> tombstone_unless_moved(Vms vms);  // All or none, of up to kMaxGroup.
   Result<std::vector<records::Vm>> own_vms();
+  // Those of them that some rule selects, for as long as kEditionProviso has that value.
+  struct Bound {
+    std::string edition;
+    std::vector<std::string> vms;
+  };
+  Result<Bound> bound_vms();
   Result<std::vector<records::Vm>> locate(Vms vms);
   struct Located {
     std::vector<records::Vm> vms;

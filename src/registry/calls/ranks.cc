@@ -19,8 +19,8 @@ Rank rank_of(const calls::Request& request) {
     return Rank::kCommit;
   if (request.has_sync()) return Rank::kLife;
   const bool of_a_migration = !migration_named(request).empty() || request.has_locate() ||
-                              request.has_find_site() || request.has_cordon() ||
-                              request.has_is_alive() ||
+                              request.has_find_site() || request.has_find_bound() ||
+                              request.has_cordon() || request.has_is_alive() ||
                               (request.has_find_host() && request.incarnation() != 0);
   return of_a_migration ? Rank::kMigration : Rank::kRest;
 }

@@ -1,4 +1,4 @@
-#include "control/client/labels.h"
+#include "registry/records/labels.h"
 
 #include <absl/strings/str_join.h>
 

@@ -159,7 +159,7 @@ TEST(Waves, SmallVmsGoAtThePaceThatTheirWaveHasShown) {
   wave.boot_of_a_vm = 12ms;
   EXPECT_THAT(in_time({wave}, 10s), IsEmpty());
   wave.booted = true;
-  EXPECT_EQ(in_time({wave}, 10s).size(), 134);  // At 72 ms each.
+  EXPECT_EQ(in_time({wave}, 10'040ms).size(), 110);  // 80 ms each, and 1.2 s to commit.
   wave.boot_of_a_vm = 1ms;
   wave.moved = 500;
   wave.seconds = 1;

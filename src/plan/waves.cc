@@ -23,9 +23,8 @@ constexpr Duration kWaveOverhead = 400ms;
 constexpr int kRoundTripsOfAWave = 10;
 constexpr Duration kCommitTime = 300ms;
 // Among small VMs the processors set the pace, and not the link. So until its wave shows better, a
-// VM is taken to need this long, or so many times its boot.
+// VM is taken to need this long, and more in proportion if its boot is slower than usual.
 constexpr Duration kTimeOfAVm = 20ms;
-constexpr int kBootsOfAMove = 6;
 constexpr int kFewestBoots = 100;  // A wave of fewer spends most of that time on its admission.
 constexpr double kWeightOfThatGuess = 16;  // In VMs.
 
@@ -308,10 +307,10 @@ VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthR
     };
     const Duration trips = kRoundTripsOfAWave * wave.round_trip;
     if (!wave.started) left_s -= to_seconds(kWaveOverhead + trips);
-    const Duration guess = std::max(kTimeOfAVm, kBootsOfAMove * wave.boot_of_a_vm);
-    const double pace_s =
-        (kWeightOfThatGuess * to_seconds(guess) + (wave.moved > 0 ? wave.seconds : 0)) /
-        (kWeightOfThatGuess + static_cast<double>(wave.moved));
+    const double slowness = std::max(1.0, to_seconds(wave.boot_of_a_vm) / to_seconds(kUsualBoot));
+    const double pace_s = (kWeightOfThatGuess * slowness * to_seconds(kTimeOfAVm) +
+                           (wave.moved > 0 ? wave.seconds : 0)) /
+                          (kWeightOfThatGuess + static_cast<double>(wave.moved));
     const double unbooted = wave.booted ? 0 : static_cast<double>(wave.vms.size());
     const double once_booted_s = left_s - unbooted * to_seconds(wave.boot_of_a_vm);
     send(wave.shared_bytes);
@@ -323,7 +322,7 @@ VmNames in_time(const std::vector<WaveLoad>& waves, Duration time, const GrowthR
       if (const auto rate = growth.find(vm); rate != growth.end())
         send(static_cast<uint64_t>(rate->second *
                                    std::min(to_seconds(time) - left_s, to_seconds(time))));
-      if (left_s >= to_seconds(kCommitTime + trips)) vms.insert(vm);
+      if (left_s >= slowness * to_seconds(kCommitTime) + to_seconds(trips)) vms.insert(vm);
     }
   }
   return vms;

@@ -98,12 +98,11 @@ def test_a_vm_that_needs_its_command_holds_up_no_other(cluster):
 
 
 def test_a_wave_that_stays_unconfirmed_lets_its_other_vms_go_elsewhere(cluster):
-    add(cluster, "a")
-    b = add(cluster, "b", "1GiB")
-    add(cluster, "c")
-    names = apply_herd(cluster, count=3, size="2MiB", writes_per_s=0)
+    cluster.add_hosts("a", "c")
+    b = cluster.add_host("b", "1GiB", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    names = apply_herd(cluster, count=3, size="1MiB", writes_per_s=0)
     reached = b.stop_at("confirmed")
-    wave = cluster.cli("drain", "a", "--deadline", "1h", "--bandwidth", "2mbit", "--detach")
+    wave = cluster.cli("drain", "a", "--deadline", "1h", "--bandwidth", "1mbit", "--detach")
     reached()
 
     def on_c():

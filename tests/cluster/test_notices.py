@@ -77,9 +77,3 @@ def test_a_fifth_of_a_site_gets_notice_and_a_destination_dies(cluster, fleet):
     assert not {leg["destination"] for leg in cluster.cli("migration", "list")} & set(rack)
     vms = cluster.vms()
     assert {vms[name]["state"] for name in leaving if vms[name]["host"] != victim} == {"running"}
-    print(
-        [
-            (leg["source"], leg["destination"], leg["state"], len(leg["vms"]), leg["seconds"])
-            for leg in cluster.cli("migration", "list")
-        ]
-    )

@@ -1,6 +1,7 @@
 #include "agent/drain/punctuality.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "agent/disks/vm_disks.h"
 #include "base/units.h"
@@ -48,11 +49,26 @@ void Punctuality::follow(const api::Migration& leg, Instant now) {
   auto rate = static_cast<double>(leg.rate_bytes_per_s());
   if (leg.bandwidth_bits_per_s() > 0)
     rate = std::min(rate, static_cast<double>(leg.bandwidth_bits_per_s()) / 8);
+  if (!dry_run) rate = std::min(rate, rate_lately(leg));
   // A new link takes a moment to show its rate, and the last wave's is the better guess until then.
   if (rate == 0 || (!dry_run && bytes_per_s_ > 0 && leg.seconds() < 1 && rate < bytes_per_s_))
     return;
   bytes_per_s_ = dry_run && bytes_per_s_ > 0 ? std::min(bytes_per_s_, rate) : rate;
   round_trip_ = from_seconds(leg.round_trip_ms() / 1e3);
+}
+
+// A wave's own figure is what its link can carry. Hosts that are short of processors reach that
+// only in bursts.
+double Punctuality::rate_lately(const api::Migration& leg) {
+  constexpr double kWindowS = 5;
+  auto& sent = sent_[leg.id()];
+  const uint64_t bytes = (leg.shared_frames_sent() + leg.private_pages_sent()) * kPageBytes;
+  if (bytes > 0) sent.emplace_back(leg.seconds(), bytes);
+  while (sent.size() > 1 && sent[1].first < leg.seconds() - kWindowS) sent.pop_front();
+  if (sent.empty() || leg.seconds() - sent.front().first < kWindowS / 2)
+    return std::numeric_limits<double>::infinity();
+  return static_cast<double>(bytes - sent.front().second + 1) /
+         (leg.seconds() - sent.front().first);
 }
 
 std::vector<WaveLoad> Punctuality::loads(const std::vector<Leg>& admitted,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -32,6 +33,7 @@ class Punctuality {
   void judge(const std::vector<Leg>& admitted, Instant now, bool moves_over, api::Drain& status);
 
  private:
+  double rate_lately(const api::Migration& leg);
   std::vector<WaveLoad> loads(const std::vector<Leg>& admitted, const api::Drain& status) const;
 
   const api::DrainOrder& order_;
@@ -46,6 +48,7 @@ class Punctuality {
   Instant next_look_{};
   double bytes_per_s_ = 0;
   Duration round_trip_{};
+  std::map<std::string, std::deque<std::pair<double, uint64_t>>> sent_;  // By leg: seconds, bytes.
   Duration boot_of_a_vm_ = order_.options().dry_run() ? kUsualBoot : kSlowestBoot;
   std::set<std::string> booted_;  // The ids of legs.
   VmNames moved_in_time_;         // Or saved.

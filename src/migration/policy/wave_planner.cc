@@ -167,7 +167,11 @@ Guests WavePlanner::due(const Situation& now) {
   if (copied) {
     wave_.forget_those_who_left(now);
     ready_ = wave_.take();
-    sort_lightest_first(now, ready_);  // The busiest have the most to lose on loan.
+    if (in_order_) {
+      std::ranges::sort(ready_);
+    } else {
+      sort_lightest_first(now, ready_);  // The busiest have the most to lose on loan.
+    }
     last_wave_left_ = last_wave_;
   }
 

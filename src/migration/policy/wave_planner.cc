@@ -13,6 +13,10 @@ namespace {
 using Options = api::MigrationOptions;
 using Step = Ladder::Step;
 
+// More guests on loan commit no sooner. They cost both hosts processor time, and overtake each
+// other.
+constexpr size_t kMostAwayInOrder = 128;
+
 std::string advice_on_stop(const Situation& now, Duration stop) {
   return fmt::format(
       "without a loan the VMs would stand still for about {}, and they may for {}; allow that with "
@@ -181,7 +185,9 @@ Guests WavePlanner::due(const Situation& now) {
   const size_t most = lends_ ? kMostHandoversInATick : 16 * kMostHandoversInATick;
   Guests due;
   double ahead = frames_of(now, lacking_);
+  const size_t away = in_order_ ? now.departed().size() : 0;
   for (const GuestIndex guest : ready_) {
+    if (in_order_ && away + due.size() >= kMostAwayInOrder) break;
     const bool would_wait = lends_ && !at_once && ahead > negligible_frames(now);
     if (now.guests[guest].rests || would_wait || handovers_ + due.size() >= most) break;
     ahead += now.guests[guest].backlog;

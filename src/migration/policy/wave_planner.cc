@@ -48,6 +48,10 @@ Guests WavePlanner::review(const Situation& now) {
   std::ranges::copy(now.at(Place::kLeaving), std::back_inserter(lacking_));
   line_is_fresh_ = false;
   handovers_ = 0;
+  // A guest that has come home from a loan keeps its place in the order.
+  if (const Guests home = in_order_ && !ready_.empty() ? waiting(now) : Guests();
+      !home.empty() && home.front() < ready_.back())
+    ready_.clear();
 
   // Cold pages must go in any case. But a host that is short of processors sends them no faster
   // than the guests allow.

@@ -26,7 +26,7 @@ for the commit. Each VM is taken to go on growing at its present rate until its 
 Among small VMs the processors set the pace. With only 2 ms for each VM, a run of 1,000 real processes on a machine with
 three times more work than processors called 477 in time and saved 175. So a VM now takes at least its wave's time so
 far over the VMs that it has moved, with 20 ms as the first guess, and each process takes 5 ms before the first commit.
-That run has not been repeated since, and a machine that is slower still can defeat the first guess.
+A slower machine defeated that guess too, and [deadline-crowds.md](deadline-crowds.md) has what replaced it.
 
 ## Other choices
 
@@ -37,7 +37,6 @@ That run has not been repeated since, and a machine that is slower still can def
 - A label `priority` that is no whole number counts as 0. To refuse the drain would lose every VM for a typing error.
 - A harmed VM used to stop the order, and a destination that died between its list and its word held the rest of its wave.
   Under a deadline the order now cancels a commit that is unconfirmed for 3 s, and goes on with the VMs that are sound.
-  No test aims at that instant. Only the seeds below can meet it, and we have not counted whether one does.
 - A change of labels under rules refused all later waves. Now it refuses only those with a VM that a rule keeps apart.
 
 ## Figures in simulated time

@@ -79,9 +79,29 @@ The simulator then found a destination that called a committed migration aborted
 up until a later one had carried the whole migration, and a first dial was always taken for a new offer. It is now
 looked up among the commits like any other.
 
+## A busy agent
+
+The command's first question to the source had 1.5 s. On a starved machine that failed 82 of 2,000 drains, although the
+registry heard each of those agents. Such an agent now gets as long as for work. To repeat the short question would never
+hear one that always takes 2 s. A dead agent's port refuses at once, so only a slow failure is waited out, and a frozen
+agent costs the few seconds until the registry stops hearing it. A slow neighbour is waited for only if no other will do.
+The waves of 1,000 drains have not been run again.
+
+## Rules at a shutdown
+
+The order of a shutdown had the proviso that the fleet had never had a rule, since a host may not read rules or labels.
+
+| option | why it lost or won |
+| --- | --- |
+| The last rule's deletion erases the edition | It helps no fleet that has rules. |
+| The host learns all bindings of its site, and takes turns | It would learn other hosts' VMs, and could hold their turns. |
+| The call `find_bound` gives the edition, and the host's own VMs that some rule selects | Chosen. Those are saved, which breaks no rule, and the others move. |
+
 ## What is left
 
+- A shutdown knows no priorities, since `find_bound` gives only names. What is late is saved, so none is lost by that.
+- The roll's runner still steps all sites in one write ([ten-thousand-hosts.md](ten-thousand-hosts.md#rolls)).
+- `migration/report.cc` still fills two lists, and `daemon/service.cc` and `agent_client.cc` are long. Each of the last two
+  is one class with a short method for each call, so to spread it over files would not shorten it.
 - A plan does not know which hosts can run a QEMU guest. Admission refuses, and the drain goes on.
-- An agent that takes over 1.5 s to answer fails the command, or is passed over as a neighbour, although the registry hears
-  it. On a starved machine that cost 82 of 2,000 drains. To ask again while it is heard should mend that.
 - A caller of the API gets `NOT_FOUND` for an order after a restart, and must ask for the legs that it has seen.

@@ -64,8 +64,7 @@ when waiting for a neighbour could not help, since a save is an outage.
 | The agent's own unit sends SIGPWR if systemd is `stopping` | Chosen. It needs no setting, and leaves no cordon, since nobody would lift it. |
 | To move VMs at a shutdown | Off by default, since neighbours share a battery. With `shutdown_deadline` the agent gives itself the order of `drain --to-disk --deadline`, and then saves whatever is left. |
 
-A host may not read the rules. So that order has the proviso that the fleet has never had any, and otherwise the registry refuses its first leg and all VMs are saved.
-A call that tells a host which of its VMs are bound would lift that. A copy in quarantine is not saved, since a file has no way to say that only a revival may run it.
+The VMs that a rule selects are [always saved](drain-orders.md#rules-at-a-shutdown). A copy in quarantine is not saved, since a file has no way to say that only a revival may run it.
 
 ## What the seeds found
 

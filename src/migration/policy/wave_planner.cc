@@ -13,6 +13,10 @@ namespace {
 using Options = api::MigrationOptions;
 using Step = Ladder::Step;
 
+// More guests on loan commit no sooner. They cost both hosts processor time, and overtake each
+// other.
+constexpr size_t kMostAwayInOrder = 128;
+
 std::string advice_on_stop(const Situation& now, Duration stop) {
   return fmt::format(
       "without a loan the VMs would stand still for about {}, and they may for {}; allow that with "
@@ -44,6 +48,10 @@ Guests WavePlanner::review(const Situation& now) {
   std::ranges::copy(now.at(Place::kLeaving), std::back_inserter(lacking_));
   line_is_fresh_ = false;
   handovers_ = 0;
+  // A guest that has come home from a loan keeps its place in the order.
+  if (const Guests home = in_order_ && !ready_.empty() ? waiting(now) : Guests();
+      !home.empty() && home.front() < ready_.back())
+    ready_.clear();
 
   // Cold pages must go in any case. But a host that is short of processors sends them no faster
   // than the guests allow.
@@ -167,7 +175,11 @@ Guests WavePlanner::due(const Situation& now) {
   if (copied) {
     wave_.forget_those_who_left(now);
     ready_ = wave_.take();
-    sort_lightest_first(now, ready_);  // The busiest have the most to lose on loan.
+    if (in_order_) {
+      std::ranges::sort(ready_);
+    } else {
+      sort_lightest_first(now, ready_);  // The busiest have the most to lose on loan.
+    }
     last_wave_left_ = last_wave_;
   }
 
@@ -177,7 +189,9 @@ Guests WavePlanner::due(const Situation& now) {
   const size_t most = lends_ ? kMostHandoversInATick : 16 * kMostHandoversInATick;
   Guests due;
   double ahead = frames_of(now, lacking_);
+  const size_t away = in_order_ ? now.departed().size() : 0;
   for (const GuestIndex guest : ready_) {
+    if (in_order_ && away + due.size() >= kMostAwayInOrder) break;
     const bool would_wait = lends_ && !at_once && ahead > negligible_frames(now);
     if (now.guests[guest].rests || would_wait || handovers_ + due.size() >= most) break;
     ahead += now.guests[guest].backlog;

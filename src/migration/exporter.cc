@@ -220,7 +220,11 @@ void Exporter::measure(policy::Staging staging) {
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
     if (figures.backlog == 0 && figures.place != policy::Place::kHome) sent_pages().forget(guest);
-    if (lent(guest)) continue;
+    if (lent(guest)) {
+      meters.requests.sample(meters.request_bytes, *watching_since_ + meters.time_away);
+      figures.requests_per_s = capped() ? 0 : meters.requests.per_second() / kPageBytes;
+      continue;
+    }
     meters.writes.sample(vm.memory().pages_dirtied(), now - meters.time_away);
     meters.resends.sample(sender_.backlog(guest).rejoined(), now - meters.time_away);
     figures.writes_per_s = meters.writes.per_second();

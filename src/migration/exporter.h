@@ -65,6 +65,8 @@ class Exporter {
            2 * 8 * link_bytes_per_s() > static_cast<double>(bandwidth_bits_per_s());
   }
   void note_clients_outrun_link() { situation_.clients_outrun_link = true; }
+  // So many bytes of a lent guest's requests have been sent. They count against no limit.
+  void note_requests(GuestIndex guest, uint64_t bytes) { guests_[guest].request_bytes += bytes; }
   void note_audit_rate(double pages_per_s) { situation_.audit_pages_per_s = pages_per_s; }
   bool compresses() const { return compresses_; }
   bool lends() const { return planner_->lends(situation_); }
@@ -91,6 +93,8 @@ class Exporter {
   struct Guest {
     RateMeter writes{policy::kWritesWindow};
     RateMeter resends{policy::kResendsWindow};
+    RateMeter requests{policy::kRateWindow};  // Its clock runs only while the guest is away.
+    uint64_t request_bytes = 0;
     uint32_t private_pages = 0;  // As surveyed.
     uint64_t once_shared = 0;    // Before it had split any.
     Duration time_away{};        // The meters' clock stands still then.

@@ -38,7 +38,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
       protocol_(begin(group)),
       exporter_(*this, protocol_, order.options, order.seed, order.make_planner),
       lender_(*this, protocol_, order.seed),
-      forwarder_(*this, protocol_),
+      forwarder_(*this, protocol_, exporter_),
       report_(*this, protocol_, exporter_, lender_, order.status) {
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
                                                  : policy::kDefaultMaxStall);
@@ -202,10 +202,7 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   note_waits();
   if (silent_for() > lease()) report_.note_silence();
   keep_clients_for_last_replies();
-  forwarder_.tick(exporter_.link_bytes_per_s(), exporter_.capped(),
-                  static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8,
-                  exporter_.sender().frames_left() * kPageBytes);
-  if (forwarder_.clients_outrun_link()) exporter_.note_clients_outrun_link();
+  forwarder_.tick();
   for (const GuestIndex guest : guests_held(protocol_, look()))
     heartbeat.add_guests_held(raw(guest));
   mourn_those_at_home();

@@ -90,6 +90,26 @@ TEST_F(SwampedLoan, NeitherKeepsThemWaitingNorHoldsTheDrainUp) {
   drain(Options::POSTCOPY);
 }
 
+// No request waits for long once it is the first of its connection, but the last is far behind.
+TEST_F(SwampedLoan, NorOneWhosePipelineIsFarLongerThanTheQueue) {
+  bandwidth_bits_per_s = 2'000'000;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  for (const auto& [from, to] : {std::pair(&source, &destination), std::pair(&destination, &source)})
+    world.network.wire(from->name(), to->name()).bits_per_s = 8e6;
+  source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+  Copy& home = copy(vms[0], source);
+  const std::shared_ptr<Socket> socket = home.connect();
+  constexpr size_t kPipeline = 1000;
+  for (size_t i = 0; i < kPipeline; ++i) socket->to_guest += "GET 1\n";
+  home.ring();
+  const auto answered = [&] { return socket->to_client.size() > kPipeline * kPageBytes; };
+  socket->changed.wait_until(answered, 1s);
+  EXPECT_TRUE(answered());
+  source.holds_thread = [](auto, Gap) { return false; };
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
 // A pause of either host also leaves many requests waiting, but only once.
 TEST_F(SwampedLoan, IsFollowedByAnotherIfThatWasOneBurst) {
   bandwidth_bits_per_s = 2'000'000;

@@ -53,8 +53,7 @@ void Forwarder::on_new_link() {
 }
 
 // Nearby, one guest's wait must end before it has used up the others' leases.
-void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s,
-                     uint64_t bytes_to_copy) {
+void Forwarder::tick() {
   size_t waiting_bytes = 0;
   rota_.advance(group_.size());
   for (const GuestIndex guest : group_.indexes()) {
@@ -64,21 +63,23 @@ void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_pe
     if (!guests_[guest].quiet) waiting_bytes += group_[guest]->lending()->queue().waiting_bytes();
   }
   const double swamping_bytes =
-      std::max(link_bytes_per_s * to_seconds(kSwampedAfter), kLeastSwampingBytes);
+      std::max(exporter_.link_bytes_per_s() * to_seconds(kSwampedAfter), kLeastSwampingBytes);
   const bool backed_up = static_cast<double>(waiting_bytes) > swamping_bytes;
   // These cannot be answered in time. To wait and see would risk a leave, after which nothing could
   // bring them home. The first measurements can be far too low, so the operator's limit counts too,
   // for as long as it keeps the leave away.
-  const double limit_bytes = limit_bytes_per_s * to_seconds(kSwampedAfter);
-  const bool leave_is_far = static_cast<double>(bytes_to_copy) > limit_bytes;
+  const double limit_bytes = static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8 * to_seconds(kSwampedAfter);
+  const bool leave_is_far = static_cast<double>(exporter_.sender().frames_left() * kPageBytes) > limit_bytes;
   const double hopeless_bytes = 2 * std::max(swamping_bytes, leave_is_far ? limit_bytes : 0);
   const bool hopeless =
-      !capped && source_.may_be_nearby() && static_cast<double>(waiting_bytes) > hopeless_bytes;
+      !exporter_.capped() && source_.may_be_nearby() && static_cast<double>(waiting_bytes) > hopeless_bytes;
   for (const GuestIndex guest : group_.indexes()) {
     const Instant since = waiting_since(guest).value_or(kNever);
     const bool doomed =
         hopeless && !guests_[guest].last_resort && since < source_.now() - 2 * kTickInterval;
-    const bool swamped = doomed || (backed_up && since < source_.now() - kSwampedAfter);
+    const bool behind = since != kNever && falls_behind(guest);
+    const bool ends = doomed || (behind && guests_[guest].swamped);
+    const bool swamped = doomed || behind || (backed_up && since < source_.now() - kSwampedAfter);
     // One such end may be due to a pause of either host, but a hopeless loan is not tried again.
     guests_[guest].was_swamped |= doomed;
     if (std::exchange(guests_[guest].swamped, swamped) && !is_away(guest))
@@ -86,9 +87,19 @@ void Forwarder::tick(double link_bytes_per_s, bool capped, double limit_bytes_pe
     if (since == kNever) continue;
     const Instant overdue_at =
         source_.may_be_nearby() ? since + kLongestWaitNearby - kLapseGrace : since + kLongestWait;
-    if (doomed || overdue_at < source_.now()) source_.tell(Overdue{guest});
+    if (ends || overdue_at < source_.now()) source_.tell(Overdue{guest});
   }
+  if (clients_outrun_link_) exporter_.note_clients_outrun_link();
   if (!line_.empty()) source_.wake(Duty::kSendControl);
+}
+
+// The queue holds little, and what does not fit waits in its client's socket. So each request may be
+// answered soon after its turn has come, while a whole pipeline takes seconds. A loan that merely
+// stands still answers nobody.
+bool Forwarder::falls_behind(GuestIndex guest) const {
+  const std::optional<Instant> sent_at = client_waits_since(guest);
+  return sent_at && !guests_[guest].last_resort &&
+         guests_[guest].answered_at - *sent_at > kSwampedAfter + 4 * source_.round_trip();
 }
 
 bool Forwarder::pack(Message& message) {
@@ -113,9 +124,11 @@ int64_t Forwarder::pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& re
     return 0;
   Excerpt excerpt = group_[guest]->lending()->queue().requests(state.sent, most_bytes);
   const int64_t bytes = std::ssize(excerpt.bytes);
-  if (std::exchange(state.replies_told, excerpt.consumed) == excerpt.consumed && bytes == 0)
-    return 0;
+  const bool answered = std::exchange(state.replies_told, excerpt.consumed) != excerpt.consumed;
+  if (!answered && bytes == 0) return 0;
+  if (answered) state.answered_at = source_.now();
   state.sent = excerpt.end();
+  exporter_.note_requests(guest, bytes);
   if (bytes == most_bytes) guest_signalled(guest);
   add_excerpt(requests, guest, state.loan, std::move(excerpt));
   return bytes;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "migration/exporter.h"
 #include "migration/loan/rota.h"
 #include "migration/participant.h"
 
@@ -17,14 +18,13 @@ namespace caravan {
 // is too slow for them ends, and they are served at home.
 class Forwarder {
  public:
-  Forwarder(Participant& source, const protocol::SourceProtocol& protocol)
-      : source_(source), protocol_(protocol), guests_(group_.size()) {}
+  Forwarder(Participant& source, const protocol::SourceProtocol& protocol, Exporter& exporter)
+      : source_(source), protocol_(protocol), exporter_(exporter), guests_(group_.size()) {}
 
   void lend(GuestIndex guest, wire::Handover::Guest& handover);
   void guest_signalled(GuestIndex guest);
   void on_new_link();
-  // `capped` says that the rate is the operator's, which does not bind clients.
-  void tick(double link_bytes_per_s, bool capped, double limit_bytes_per_s, uint64_t bytes_to_copy);
+  void tick();
   bool pack(Message& message);
 
   Status take_last_replies(const wire::Excerpts& replies);
@@ -38,8 +38,6 @@ class Forwarder {
   std::optional<Instant> client_waits_since(GuestIndex guest) const;
   // A guest comes home only when the last lease is over, so none may outlast its clients' patience.
   Duration longest_grant() const;
-  // Loans have ended while requests waited for more than the link carries. Another would too.
-  bool clients_outrun_link() const { return clients_outrun_link_; }
 
  private:
   struct Guest {
@@ -47,6 +45,7 @@ class Forwarder {
     Instant lent_at{};
     uint64_t sent = 0;          // Of its requests.
     uint64_t replies_told = 0;  // The destination knows that its clients have had these.
+    Instant answered_at{};      // When that last rose.
     // It has been lent although clients are known to outrun the link, since it could not stand
     // still for long enough. So it keeps that loan for as long as P4 lets its clients wait.
     bool last_resort = false;
@@ -57,16 +56,19 @@ class Forwarder {
   };
 
   bool is_away(GuestIndex guest) const;
+  bool falls_behind(GuestIndex guest) const;
   // Returns how many bytes of requests that has added.
   int64_t pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& requests);
 
   Participant& source_;
   const protocol::SourceProtocol& protocol_;
+  Exporter& exporter_;
   const Group& group_ = source_.group();
   PerGuest<Guest> guests_;
   std::deque<GuestIndex> line_;
   Rota rota_;
   Instant last_replies_came_at_{};
+  // Loans have ended while requests waited for more than the link carries. Another would too.
   bool clients_outrun_link_ = false;
 };
 

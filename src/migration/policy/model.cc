@@ -23,6 +23,23 @@ bool outrun(const Situation& now) {
   return writes_of(now, now.guests.all()) > 2 * now.link.pages_per_s;
 }
 
+// On loan its requests take the way there, and at home at most its writes do.
+double burden(const Situation& now, GuestIndex guest) {
+  return std::max(now.guests[guest].requests_per_s - now.guests[guest].writes_per_s, 0.0);
+}
+
+// Takes out of `guests` those whose burdens do not fit in `room`, and returns them.
+Guests take_burdensome(const Situation& now, Guests& guests, double room) {
+  const auto burden_of = [&](GuestIndex guest) { return burden(now, guest); };
+  Guests taken = guests;
+  std::erase_if(taken, [&](GuestIndex guest) { return burden_of(guest) == 0; });
+  std::ranges::stable_sort(taken, {}, burden_of);
+  std::erase_if(taken, [&](GuestIndex guest) { return (room -= burden_of(guest)) >= 0; });
+  std::ranges::sort(taken);
+  std::erase_if(guests, [&](GuestIndex guest) { return std::ranges::binary_search(taken, guest); });
+  return taken;
+}
+
 }  // namespace
 
 double frames_of(const Situation& now, const Guests& guests) {
@@ -102,8 +119,12 @@ double urgency(const Situation& now, GuestIndex guest) {
 Guests lendable(const Situation& now, const Guests& guests) {
   if (loans(now) < Loans::kLong) return {};
   Guests lightest = guests;
+  const Guests departed = now.departed();
+  double room_there = kNegligibleShare * now.link.pages_per_s;
+  for (const GuestIndex guest : departed) room_there -= burden(now, guest);
+  take_burdensome(now, lightest, room_there);
   sort_lightest_first(now, lightest);
-  double room = bearable(now) - writes_of(now, now.departed());
+  double room = bearable(now) - writes_of(now, departed);
   std::erase_if(lightest,
                 [&](GuestIndex guest) { return (room -= now.guests[guest].writes_per_s) < 0; });
   return lightest;
@@ -115,10 +136,11 @@ Guests excess(const Situation& now) {
     return {};
   Guests lent = now.at(Place::kAway);
   if (allowed < Loans::kLong) return lent;
+  // A recall costs too, so each way bears more than a loan was allowed to add.
+  Guests heaviest = take_burdensome(now, lent, 2 * kNegligibleShare * now.link.pages_per_s);
   double load = writes_of(now, lent);
-  if (load * (1 - kBudgetIfOutrun.to_way_back) <= capacity(now)) return {};  // A recall costs too.
+  if (load * (1 - kBudgetIfOutrun.to_way_back) <= capacity(now)) return heaviest;
   sort_lightest_first(now, lent);
-  Guests heaviest;
   for (; !lent.empty() && load > bearable(now); lent.pop_back()) {
     load -= now.guests[lent.back()].writes_per_s;
     heaviest.push_back(lent.back());

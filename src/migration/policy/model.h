@@ -84,11 +84,12 @@ bool loans_drag(const Situation& now, double frames);
 // the hosts more than its wait costs the link, so on a fast link the busiest go last.
 double urgency(const Situation& now, GuestIndex guest);
 
-// As many of these guests as the way back has room for, the lightest first.
+// As many of these guests as the way back has room for, the lightest first. Those whose clients'
+// requests would hold the copy up are left out.
 Guests lendable(const Situation& now, const Guests& guests);
 
-// The lent guests that it has no room for, the heaviest first. Near the end there are none,
-// unless it is so starved that the end has to wait.
+// The lent guests that either way has no room for, the heaviest first. Near the end there are none,
+// unless the way back is so starved that the end has to wait.
 Guests excess(const Situation& now);
 
 // Whether the guests would keep the work that they are promised, if this wave joined those on loan

@@ -37,6 +37,8 @@ struct GuestFigures {
   double writes_per_s = 0;
   double resends_per_s = 0;  // Of those, the ones that add to the backlog.
   double splits_per_s = 0;
+  // What its clients' requests took from the copy when it was last on loan, in pages a second.
+  double requests_per_s = 0;
 };
 
 // Rates are in pages a second, before compression.

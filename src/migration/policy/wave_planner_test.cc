@@ -322,6 +322,22 @@ TEST(WavePlanner, RecallsTheHeaviestGuestsWhileThatSavesWork) {
   }
 }
 
+TEST(WavePlanner, KeepsGuestsAtHomeWhoseClientsWouldTakeTheLinkFromTheCopy) {
+  const auto asked = [](GuestFigures guest, double requests_per_s) {
+    guest.requests_per_s = requests_per_s;
+    return guest;
+  };
+  // The link carries 10,000 pages a second, and the third writes as much as it is asked.
+  Situation now = situation({asked(writing(10), 5000), asked(writing(20), 150),
+                             asked(writing(900), 900), asked(writing(30), 170)});
+  EXPECT_EQ(lendable(now, now.at(kHome)), guests({1, 2}));
+  now.guests[GuestIndex{3}].place = kAway;
+  EXPECT_EQ(lendable(now, now.at(kHome)), guests({2}));
+
+  now = situation({asked(lent(10), 5000), asked(lent(10), 300), writing(500)});
+  EXPECT_EQ(excess(now), guests({0}));
+}
+
 TEST(WavePlanner, JudgesLoansByWhatHasBeenMeasuredAndWhatGuestsWrite) {
   const struct {
     const char* what;

@@ -113,6 +113,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
 | [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |
 | [lineage.md](lineage.md) | Private pages cross as differences from their template |
+| [busy-clients.md](busy-clients.md) | Which loans busy clients end, and what a lone client costs |
 | [more-bases.md](more-bases.md) | Differences from a fork's parent, the last sending and the last checkpoint, on real guests too |
 | [one-template-from-many.md](one-template-from-many.md) | Sources that bring one template at once |
 | [splits-in-batches.md](splits-in-batches.md) | Why guests that split fast lost work, with or without a drain |

@@ -55,7 +55,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **If a lent guest's keeper dies on the source, the guest has no network until the commit, and loses its memory unless that comes,** against P3. The keeper has the tap, and holds the QEMU that has the private pages ([held-qemu.md](held-qemu.md)). The test is `test_a_lent_guest_outlives_its_process_on_the_source[keeper-a]`.
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
-1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced. The drill `many_writers` of `tests/check` stages that, and its three runs committed with waits of at most 0.3 s, so no test can be expected to fail.
 1. **On a very busy machine, a way back that falls to 200 kbit/s can keep a client waiting for just over a second.** A loan may take about 0.9 s of that by design. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle` failed in 1 run of 20 at a load of 115, with 1.026 s.
 1. **If a path that was slow from the start is cut within 0.1 s of its recovery, a client waits for up to 1.6 s,** against P4. The source has not yet heard that the long lease was replaced ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `SlowStart.KnownDefectAndOfOneThatComesJustAsThePathRecovers`.
 

@@ -95,7 +95,8 @@ TEST_F(SwampedLoan, NorOneWhosePipelineIsFarLongerThanTheQueue) {
   bandwidth_bits_per_s = 2'000'000;
   start(vms, Options::POSTCOPY);
   AWAIT(count(Kind::kRunning) == 1);
-  for (const auto& [from, to] : {std::pair(&source, &destination), std::pair(&destination, &source)})
+  for (const auto& [from, to] :
+       {std::pair(&source, &destination), std::pair(&destination, &source)})
     world.network.wire(from->name(), to->name()).bits_per_s = 8e6;
   source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
   Copy& home = copy(vms[0], source);

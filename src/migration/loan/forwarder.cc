@@ -68,11 +68,13 @@ void Forwarder::tick() {
   // These cannot be answered in time. To wait and see would risk a leave, after which nothing could
   // bring them home. The first measurements can be far too low, so the operator's limit counts too,
   // for as long as it keeps the leave away.
-  const double limit_bytes = static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8 * to_seconds(kSwampedAfter);
-  const bool leave_is_far = static_cast<double>(exporter_.sender().frames_left() * kPageBytes) > limit_bytes;
+  const double limit_bytes =
+      static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8 * to_seconds(kSwampedAfter);
+  const bool leave_is_far =
+      static_cast<double>(exporter_.sender().frames_left() * kPageBytes) > limit_bytes;
   const double hopeless_bytes = 2 * std::max(swamping_bytes, leave_is_far ? limit_bytes : 0);
-  const bool hopeless =
-      !exporter_.capped() && source_.may_be_nearby() && static_cast<double>(waiting_bytes) > hopeless_bytes;
+  const bool hopeless = !exporter_.capped() && source_.may_be_nearby() &&
+                        static_cast<double>(waiting_bytes) > hopeless_bytes;
   for (const GuestIndex guest : group_.indexes()) {
     const Instant since = waiting_since(guest).value_or(kNever);
     const bool doomed =
@@ -93,9 +95,9 @@ void Forwarder::tick() {
   if (!line_.empty()) source_.wake(Duty::kSendControl);
 }
 
-// The queue holds little, and what does not fit waits in its client's socket. So each request may be
-// answered soon after its turn has come, while a whole pipeline takes seconds. A loan that merely
-// stands still answers nobody.
+// The queue holds little, and what does not fit waits in its client's socket. So each request may
+// be answered soon after its turn has come, while a whole pipeline takes seconds. A loan that
+// merely stands still answers nobody.
 bool Forwarder::falls_behind(GuestIndex guest) const {
   const std::optional<Instant> sent_at = client_waits_since(guest);
   return sent_at && !guests_[guest].last_resort &&

@@ -37,3 +37,12 @@ These are single runs on a machine with a load of 50 to 120.
 The first two rows owe nothing to the planner, which recalls nobody in a post-copy. The last owes nothing to the new limit, which no wait reached.
 
 The tests are `SwampedLoan.NorOneWhosePipelineIsFarLongerThanTheQueue` and `WavePlanner.KeepsGuestsAtHomeWhoseClientsWouldTakeTheLinkFromTheCopy`.
+
+## Other variants of differences
+
+We also ran thirteen variants of `touching`, `counters`, `collected` and `forked`, at 200 to 300 Mbit/s and up to 30 ms. All committed and were verified.
+Two variants of `counters` took 1.28 and 1.72 times the floor on that machine, but 1.10 and 1.09 in the simulator at half the size, so we put those down to the load.
+**One guest that changes 64 bytes in three times as many pages as the link carries is a real gap:** 1.15 times the floor and 84% of its work, in the simulator too.
+Its pages are all written again before its handover, and the 16 MiB of copies hold few of them. It needs what [`counters` needs](more-bases.md#what-is-left).
+
+Four sources with one template of 512 MiB and three VMs each committed on a host of 800 MiB in 6.2 s, and sent 683 MiB in all, which the link needs 6.0 s for.

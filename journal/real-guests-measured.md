@@ -32,6 +32,25 @@ That is our guess for most of the rest, and has not been measured.
 On the busy machine, a guest of 4 GiB wrote 350 MiB of shared pages in 2.7 s while its agent was dead, and as many in 3.1 s once that was back. That was one run.
 On the quiet machine the second took 11 s, perhaps because that machine's memory had never been touched.
 
+## PostgreSQL through faults
+
+A guest of 1 GiB ran pgbench with four clients, and a fifth committed numbered rows. It was moved 50 times, in every mode, with a fault at a random step of each move
+(`CARAVAN_SOAK=50`, `test_real_power_cuts.py`). That took 21 minutes at a load of 80 to 250.
+
+| fault | moves | the guest ran on, with its connections | it was stopped, and recovered from its disk |
+| --- | --- | --- | --- |
+| One or both agents killed | 12 | 12 | 0 |
+| One or both hosts cut off for up to 3 s | 15 | 15 | 0 |
+| A power cut of one or both, which loses what was not synced | 23 | 7 | 16 |
+
+After each recovery and at the end, every confirmed row was there, the balances agreed, and `pg_amcheck` passed.
+
+## KVM
+
+**No move has passed under KVM since the port.** We ran `tests/kvm/run` and its test from the parent of 51e53c37 twice, at a load of 100 to 250. The first time, a template was made and copied,
+but the new VM's shell did not answer within the keeper's 20 s. To tell slowness from a hang, the second had a keeper that waits for 300 s. The VM then started and stored 24 MiB.
+Its move aborted, since the destination's QEMU did not start within 10 s; the trial of QEMU before that had taken 25 s. We left both limits as they are.
+
 ## The tests
 
 CI's 30 cases of real guests took 493 s of one worker, templates included, at a load of 100. The limit is 700 s.
@@ -39,4 +58,6 @@ CI's 30 cases of real guests took 493 s of one worker, templates included, at a 
 ## What is still to do
 
 - Repeat `bench/qemu` on a quiet machine. It takes 105 s a round.
+- Run the test of KVM on a quiet machine.
+- A destination whose free frames are scattered still refuses a large guest ([open.md](open.md)).
 - A deadline's plan counts no disks, since the census has no figure for them.

@@ -72,9 +72,9 @@ bool may_follow(const State& from, const State& to) {
       {0,        1,        0,    1,     0,        0,       1,           1,    0},  // From Ahead.
       {0,        0,        0,    0,     0,        1,       0,           1,    1},  // From Arriving.
       {0,        1,        0,    0,     1,        1,       1,           1,    0},  // From InDoubt.
-      {0,        1,        0,    0,     0,        0,       1,           1,    0},  // From Quarantined.
+      {0,        1,        0,    0,     0,        0,       1,           1,    1},  // From Quarantined.
       {0,        0,        0,    0,     0,        0,       0,           1,    0},  // From Gone.
-      {0,        1,        0,    0,     0,        0,       0,           1,    0},  // From Saved.
+      {0,        1,        0,    0,     0,        0,       1,           1,    0},  // From Saved.
   }};
   // clang-format on
   return kTable.at(from.index()).at(to.index()) == 1;

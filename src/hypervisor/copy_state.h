@@ -5,7 +5,8 @@
 //   Creating ─▶ Resident ◀─▶ Lent ─▶ Ahead        Arriving ◀─▶ InDoubt ─▶ Resident
 //
 // Ahead leads back to Resident. Quarantined follows any state in which the copy is whole, and leads
-// to Resident. Saved follows Resident or Arriving, and leads to Resident. Any state leads to Gone.
+// to Resident. Saved follows Resident or Arriving, and leads to Resident. A copy that a file has in
+// quarantine goes from Saved to Quarantined, and back when it is revived. Any state leads to Gone.
 
 #include <variant>
 

@@ -128,7 +128,10 @@ std::string Vm::describe_activity() const {
     case Activity::kMigrating:
       return fmt::format("in migration {}", migration_of(metadata_.migration.str()));
     case Activity::kQuarantined:
-      if (saved) return "quarantined, since it has been deleted or moved after it was saved";
+      if (saved && saved->condition == SaveNote::Condition::kDamaged)
+        return "quarantined, and " + saved->why;
+      if (is<copy_state::Saved>())
+        return "quarantined, since it has been deleted or moved after it was saved";
       return "quarantined from a migration that etcd has forgotten, or whose other host failed "
              "or has the VM (see `caravan vm revive`)";
     case Activity::kStarting:

@@ -128,10 +128,14 @@ class Vm {
   bool runnable() const { return (alive() && !execution_.dying()) || outlives_process(); }
   // A copy that was not executing when its process died is whole, however long it takes to start
   // another.
-  bool outlives_process() const { return (is_away() || awaits_process) && !mortal(); }
+  bool outlives_process() const { return (is_away() || awaits_process) && !mortal() && !saved; }
   bool mortal() const { return !execution_.memory_outlives_process(); }
   bool whole() const {
-    return alive() || outlives_process() || is<copy_state::Saved>() || powered_off();
+    return alive() || outlives_process() || is<copy_state::Saved>() || powered_off() ||
+           is_only_in_a_file();
+  }
+  bool is_only_in_a_file() const {
+    return saved && !alive() && is<copy_state::Saved, copy_state::Quarantined>();
   }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
@@ -165,7 +169,7 @@ class Vm {
   // From the end of a save until the VM runs again. It has a process only while it is resuming.
   std::optional<SaveNote> saved;
 
-  // The guest that stands for the VM here since this one was powered off.
+  // The guest that stands for the VM here since this one was powered off, or saved in quarantine.
   std::shared_ptr<const Vm> successor;
 
   // The migration that it is in, while that is under way.

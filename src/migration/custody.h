@@ -14,7 +14,8 @@ inline protocol::Holding holding_of(const Vm& vm) {
   using enum protocol::Holding;
   if (vm.successor) return holding_of(*vm.successor);
   if (vm.metadata().standing == Standing::kGone) return kNothing;
-  if (vm.activity == Activity::kQuarantined || vm.activity == Activity::kReviving)
+  if (vm.activity == Activity::kQuarantined || vm.activity == Activity::kReviving ||
+      (vm.activity == Activity::kSaving && vm.is<copy_state::Quarantined>()))
     return kQuarantined;
   // Its owner can start a VM from its disk. The other host's disk has nothing more that was seen.
   const bool has_disk = vm.disk() != nullptr && !vm.is<copy_state::Arriving, copy_state::InDoubt>();
@@ -34,9 +35,10 @@ inline void obey(protocol::Quarantine, Vm& vm, Hypervisor&) {
   vm.quarantine();
 }
 inline void obey(protocol::Reinstate order, Vm& vm, Hypervisor&) {
-  // Not while an operator revives it, and only the copy that was lent for this very commit.
+  // Not while an operator revives it, and only the copy that was lent for this very commit. A file
+  // may be from an old disk, and its VM may have been taken back before (P13).
   if (vm.activity != Activity::kQuarantined || vm.metadata().standing != Standing::kLent ||
-      !vm.metadata().committed)
+      !vm.metadata().committed || vm.saved)
     return;
   spdlog::info("migration={} VM {} leaves quarantine, since its destination has refused it",
                vm.metadata().migration.str(), vm.name());

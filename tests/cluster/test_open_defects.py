@@ -11,7 +11,6 @@ from test_amnesia import create
 from test_fates import reboot
 from test_known_defects import known_defect, promise
 from test_old_disks import flip_a_bit
-from test_saves import shut_down
 from test_second_copies import drain_until, wait_for_quarantine
 from test_strays import reinstall_alone
 
@@ -100,16 +99,3 @@ def test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end(cluster
     a.wait_for_log("has not said whether it runs")
     listed = comes_true(lambda: id in str(cluster.cli("migration", "list")), within_s=5)
     promise(listed, "no listing has it")
-
-
-@known_defect("a save takes only the host's own VMs")
-def test_a_shutdown_saves_a_copy_in_quarantine_that_is_the_only_one(cluster, hosts, vm):
-    a, b = hosts
-    drain_until(cluster, "confirmed")
-    reboot(b)
-    wait_for_quarantine(a, vm)
-    shut_down(a)
-    a.start()
-    revival = ("vm", "revive", vm, "--host", "a")
-    kept = comes_true(lambda: cluster.cli.run(*revival, expect=None).returncode == 0, within_s=5)
-    promise(kept, "the VM is lost")

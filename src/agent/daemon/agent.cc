@@ -10,6 +10,7 @@
 #include "agent/daemon/cap.h"
 #include "agent/daemon/disk_stream.h"
 #include "agent/daemon/drain_service.h"
+#include "agent/daemon/going_down.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/native/memo_file.h"
 #include "agent/daemon/native/native_folder.h"
@@ -25,7 +26,6 @@
 #include "agent/drain/shutdown.h"
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/settlement.h"
-#include "agent/saves/saving.h"
 #include "agent/vms/census.h"
 #include "agent/vms/reconciler.h"
 #include "agent/vms/unmade_vms.h"
@@ -308,8 +308,7 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
   if (!host_goes_down(endings)) return;
   spdlog::info("the host is going down, so its VMs are saved");
   take_no_more_vms(parts.host);
-  parts.migrations.cancel_all(fmt::format("host {} is going down", parts.host.name()));
-  save_all_that_can_be(parts.saves);
+  save_before_going_down(parts.migrations, parts.saves);
 }
 
 [[noreturn]] void live(const AgentOptions& options, Parts& parts, SyncLoop& loop, EventLog& events,

@@ -598,7 +598,10 @@ grpc::Status Service::SetMigration(Context* context, const api::SetMigrationRequ
 }
 
 grpc::Status Service::ReviveVm(Context* context, const api::ReviveVmRequest* request, api::Empty*) {
-  const grpc::Status outcome = serve(context, [&] { return revive_vm(*host_, *request); });
+  const grpc::Status outcome = serve(context, [&] {
+    RETURN_IF_ERROR(revive_vm(*host_, *request));
+    return parts_->saves.resume({request->name()}, /*force=*/false).status();  // If a file has it.
+  });
   orders_.note({request->name()});
   return record(context, {"revive", "VM " + request->name()}, outcome);
 }

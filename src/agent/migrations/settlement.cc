@@ -101,7 +101,7 @@ Protocol Settlement<Protocol>::recover(bool leave) {
   uint16_t attempt = 0;
   for (const GuestIndex guest : terms_.all_guests()) {
     const std::shared_ptr<Vm> vm = copy_of(guest);
-    if (!vm || !awaits_outcome(*vm) || is_quarantined(*vm) ||
+    if (!vm || !awaits_outcome(*vm) || holding_of(*vm) == Holding::kQuarantined ||
         vm->metadata().migration.str() != record_.status().id() ||
         !is_record_of(host_, record_, *vm))
       continue;

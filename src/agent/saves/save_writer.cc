@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/saves/quarantined_copies.h"
 #include "agent/vms/vms.h"
 #include "base/units.h"
 #include "migration/save/save_codec.h"
@@ -66,6 +67,7 @@ Status SaveWriter::survey() {
     guest.set_address(vm->output().address().to_string());
     guest.set_secret(vm->provenance().secret.str());
     guest.set_template_name(vm->provenance().template_name.str());
+    if (vm->is<copy_state::Quarantined>()) *guest.mutable_quarantine() = quarantine_of(*vm);
     const int place = index_.guests_size();
     index_.add_guests()->set_mappings(offer_.guests(place).mappings());
   }

@@ -1,8 +1,10 @@
 #include "agent/saves/saved_group.h"
-#include "agent/disks/vm_disks.h"
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include "agent/disks/vm_disks.h"
+#include "agent/saves/quarantined_copies.h"
 
 namespace caravan {
 namespace {
@@ -11,7 +13,10 @@ using Condition = SaveNote::Condition;
 
 // It has its memory still, and has not run since it was written to a file in this epoch.
 bool awaits(const Vm& vm, const saved::Roster::Guest& known) {
-  return vm.is<copy_state::Saved>() && !vm.saved && raw(vm.metadata().id) == known.uid() &&
+  const bool held = known.has_quarantine()
+                        ? vm.is<copy_state::Quarantined>() && vm.activity != Activity::kReviving
+                        : vm.is<copy_state::Saved>();
+  return held && !vm.saved && raw(vm.metadata().id) == known.uid() &&
          raw(vm.metadata().epoch) == known.epoch();
 }
 
@@ -82,8 +87,13 @@ Status SavedGroup::take_on(int place) {
                       .address = Endpoint::parse(known.address()).value_or(Endpoint()),
                       .steps = index_.guests().empty() ? 0 : index_.guests(place).steps()};
   member.port = site_.keep_port(note.address.port());
+  const std::shared_ptr<Vm> before = member.vm;
   const Status replaced = replace(place, note.epoch, note);
   if (!replaced.ok()) member = {.waiting = true};
+  if (replaced.ok() && known.has_quarantine()) {
+    restore_quarantine(*member.vm, known.quarantine());
+    if (before) before->successor = member.vm;  // Its migration may still look at it.
+  }
   return replaced;
 }
 

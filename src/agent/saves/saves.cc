@@ -21,8 +21,10 @@ bool is_whole(const std::string& file) { return file.ends_with(SavedGroup::file_
 
 bool is_draft(const std::string& file) { return file.ends_with(Saves::draft_of("")); }
 
+bool is_own(const std::shared_ptr<Vm>& vm) { return !vm->is<copy_state::Quarantined>(); }
+
 bool is_sound(const std::shared_ptr<Vm>& vm) {
-  return vm->saved->condition == SaveNote::Condition::kSound;
+  return is_own(vm) && vm->saved->condition == SaveNote::Condition::kSound;
 }
 
 // It is stopped for a file, or has been loaded from one.
@@ -125,7 +127,10 @@ Status Saves::take_on(const std::string& id) {
 
 Status Saves::commit(const std::string& id, std::span<const std::shared_ptr<Vm>> guests) {
   known_.insert(id);
-  for (const auto& vm : guests) vm->become(copy_state::Saved{});
+  // A copy in quarantine stays as it is, whatever becomes of its file.
+  GuestsInDoubt::Guests own;
+  std::ranges::copy_if(guests, std::back_inserter(own), is_own);
+  for (const auto& vm : own) vm->become(copy_state::Saved{});
   const std::string file = SavedGroup::file_of(id);
   Status committed;
   for (const auto& vm : guests) {
@@ -144,7 +149,7 @@ Status Saves::commit(const std::string& id, std::span<const std::shared_ptr<Vm>>
   if (committed.ok()) committed = take_on(id);
   if (committed.ok()) return ok();
   const bool gone = !named || remove_file(site_, file, troubles_).ok();
-  for (const auto& vm : guests) gone ? vm->take_residence() : in_doubt_.add(vm);
+  for (const auto& vm : own) gone ? vm->take_residence() : in_doubt_.add(vm);
   known_.erase(id);
   if (registered_) in_doubt_.tell_registry();
   if (!is_halfway(*guests.front())) return committed;
@@ -191,7 +196,8 @@ void Saves::describe(api::Host& host) const {
     host.set_save_seconds_left(std::max(host.save_seconds_left(), save.seconds_left()));
   }
   for (const auto& [file, what] : troubles_) host.add_save_warnings(what);
-  for (const auto& kept : kept_) host.set_vms_saved(host.vms_saved() + kept->group->vms().size());
+  for (const auto& kept : kept_)
+    host.set_vms_saved(host.vms_saved() + std::ranges::count_if(kept->group->vms(), is_own));
 }
 
 void Saves::describe(const api::Names& /*names*/, api::VmList& vms) const {

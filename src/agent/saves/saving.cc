@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "agent/saves/quarantined_copies.h"
 #include "agent/saves/save_writer.h"
 #include "agent/vms/quarantine.h"
 
@@ -42,7 +43,8 @@ class Saving {
       for (const auto& vm : group_) vm->activity = Activity::kSaving;
       saved = write_and_commit(progress);
       for (const auto& vm : group_) {
-        if (vm->activity == Activity::kSaving) vm->activity = Activity::kNone;
+        if (vm->activity != Activity::kSaving) continue;
+        vm->activity = order_.in_quarantine ? Activity::kQuarantined : Activity::kNone;
       }
     }
     if (saved.ok() && !order_.dry_run) saves_.keep_saved(order_.resume_after);
@@ -64,6 +66,13 @@ class Saving {
 
   Status choose_group() REQUIRES(host_lock) {
     for (const std::string& name : order_.vms) {
+      if (order_.in_quarantine) {
+        const std::shared_ptr<Vm> vm = host_.hypervisor.find(name);
+        if (!vm || !is_stranded(*vm)) continue;
+        vm->quarantine();
+        group_.push_back(vm);
+        continue;
+      }
       ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host_.idle(name));
       if (vm->powered_off() && vm->is<copy_state::Resident>()) continue;  // It is all on disk.
       if (!vm->alive() || !vm->is<copy_state::Resident>()) {
@@ -160,20 +169,28 @@ bool is_ready(const Vm& vm) { return vm.is_idle_resident() && vm.alive() && !vm.
 // A command or a migration has it, and may yet leave it here.
 bool is_busy(const Vm& vm) REQUIRES(host_lock) {
   return !vm.saved && !vm.is<copy_state::Arriving>() && !is_ready(vm) && !is_quarantined(vm) &&
-         !vm.powered_off();
+         !is_stranded(vm) && !vm.powered_off();
+}
+
+Names names_of(const std::vector<std::shared_ptr<Vm>>& vms) {
+  Names names;
+  for (const auto& vm : vms) names.push_back(vm->name());
+  return names;
 }
 
 // It tries again without a VM that was to blame, then with the guests stopped, which needs the
 // least disk, and then with ever fewer of them.
-void save_most_of(Saves& saves, Names vms) REQUIRES(host_lock) {
+void save_most(Saves& saves, bool in_quarantine) REQUIRES(host_lock) {
   Host& host = saves.site().host;
+  const auto is_due = in_quarantine ? is_stranded : is_ready;
+  Names vms = names_of(host.hypervisor.select(is_due));
   for (Manner manner = Manner::kLive;;) {
     std::erase_if(vms, [&](const std::string& name) REQUIRES(host_lock) {
       const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
-      return !vm || !is_ready(*vm);
+      return !vm || !is_due(*vm);
     });
     if (vms.empty()) return;
-    Saving saving(saves, {.id = migration_id(host.platform.fresh_seed()), .vms = vms}, manner);
+    Saving saving(saves, {.id = migration_id(host.platform.fresh_seed()), .vms = vms, .in_quarantine = in_quarantine}, manner);
     if (saving.run([](const Migration&) { return ok(); }).state() == Migration::COMMITTED) return;
     if (!saving.culprit().empty()) {
       std::erase(vms, saving.culprit());
@@ -181,12 +198,6 @@ void save_most_of(Saves& saves, Names vms) REQUIRES(host_lock) {
       vms.resize(vms.size() * 7 / 8);
     }
   }
-}
-
-Names names_of(const std::vector<std::shared_ptr<Vm>>& vms) {
-  Names names;
-  for (const auto& vm : vms) names.push_back(vm->name());
-  return names;
 }
 
 }  // namespace
@@ -207,7 +218,9 @@ void save_all_that_can_be(Saves& saves) {
   for (const Duration patience : {3s, 30s}) {
     host.lock.wait_until(
         [&]() REQUIRES(host_lock) { return host.hypervisor.select(is_busy).empty(); }, patience);
-    save_most_of(saves, names_of(host.hypervisor.select(is_ready)));
+    save_most(saves, /*in_quarantine=*/false);
+    // In a file of their own, which may stay for days, and only with what room is left.
+    save_most(saves, /*in_quarantine=*/true);
     host.lock.wait_until(  // For a drain's.
         [&]() REQUIRES(host_lock) { return host.hypervisor.select(is_being_saved).empty(); },
         Duration::max());

@@ -16,6 +16,7 @@ struct SaveOrder {
   std::vector<std::string> vms;
   bool dry_run = false;
   std::optional<Duration> resume_after;  // If the host is still up by then.
+  bool in_quarantine = false;  // The `vms` are stranded copies, and no VMs of this host's.
 };
 
 // Returns when the save has ended: COMMITTED if all the VMs are saved and would outlive a power
@@ -26,7 +27,7 @@ using SaveProgress = std::function<Status(const api::Migration&)>;
 api::Migration save_vms(Saves& saves, const SaveOrder& order, const SaveProgress& progress);
 
 // The host is going down, and what is not saved is lost. So this saves as many VMs as it can, and
-// waits for those that are busy. No save resumes afterwards.
+// waits for those that are busy. It saves stranded copies too. No save resumes afterwards.
 void save_all_that_can_be(Saves& saves);
 
 }  // namespace caravan

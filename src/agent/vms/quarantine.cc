@@ -48,6 +48,7 @@ struct Revival {
     if (!recorded) return;
     vm->metadata().epoch = Epoch{record.epoch()};
     if (!vm->saved) vm->take_residence();
+    if (vm->is<copy_state::Quarantined>()) vm->become(copy_state::Saved{});
     vm->metadata().migration = "";
   }
 
@@ -82,6 +83,8 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
     return error(Code::kFailedPrecondition,
                  "the process of that copy of {} has died; see `caravan vm discard`", vm->name());
   }
+  if (vm->saved && vm->saved->condition == SaveNote::Condition::kDamaged)
+    return error(Code::kFailedPrecondition, "that copy cannot run, since {}", vm->saved->why);
   vm->activity = Activity::kReviving;
   records::Vm record = host.record_of(*vm);
   record.set_epoch(epoch_of_revival(record.epoch(), request));

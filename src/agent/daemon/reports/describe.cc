@@ -56,6 +56,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   if (is_quarantined(vm) || vm.activity == Activity::kReviving) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.describe_activity());
+    if (vm.is<copy_state::Quarantined>()) description.clear_has_save();  // No resume would run it.
   }
   if (is_unattended(vm)) {
     description.set_state(api::Vm::UNKNOWN);
@@ -137,7 +138,7 @@ api::Host describe_host(const Host& host) {
       if (standing == Standing::kInDoubt) ++in_doubt;
       if (standing == Standing::kArriving) ++arriving;
     }
-    if (!vm->is<copy_state::Saved>())
+    if (!vm->is_only_in_a_file())
       description.set_vm_pages(description.vm_pages() + vm->memory().memory_pages());
   }
   description.set_vms_waiting_for_memory(waiting);

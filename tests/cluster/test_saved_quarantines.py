@@ -1,0 +1,105 @@
+"""A host shuts down with what a failed move has left there."""
+
+import os
+import signal
+
+import pytest
+import test_second_copies
+from harness import FAILED, Writers, apply_herd, wait_until
+from test_amnesia import drain_until_leave, restore, start_agents
+from test_fates import reboot
+from test_saves import files, shut_down
+from test_second_copies import drain_until, give_up_on_b, wait_for_quarantine
+
+hosts, vm = test_second_copies.hosts, test_second_copies.vm
+
+
+def shut_down_and_boot(host):
+    shut_down(host)
+    host.start()
+
+
+def test_the_only_copy_comes_back_in_quarantine_and_is_revived_with_its_writes(cluster, hosts, vm):
+    a, b = hosts
+    with Writers(cluster, [vm]) as writers:
+        writers.wait_for_answers()
+    id = drain_until(cluster, "confirmed")
+    reboot(b)
+    wait_for_quarantine(a, vm)
+    cluster.cli("vm", "create", "own", "--host", "a", "--template", "web")
+    for _ in range(2):
+        shut_down_and_boot(a)
+        wait_until(lambda: cluster.vms()["own"]["state"] == "running", "the other VM to resume")
+        assert a.show()["vms_set_aside"] == [vm]
+        assert cluster.vms()[vm]["state"] == "unknown"
+        assert cluster.migration(id)["quarantined_vms"] == [vm]
+    assert "quarantined" in cluster.cli.error("vm", "resume", vm, "--force", expect=FAILED)
+
+    cluster.cli("vm", "revive", vm, "--host", "a")
+    assert cluster.placement() == {("a", "running")}
+    writers.assert_nothing_lost()
+    wait_until(lambda: not files(a), "the file to go")
+    cluster.assert_no_leaks()
+
+
+def test_a_copy_that_waits_for_a_silent_destination_is_saved_and_freed_by_its_word(
+    cluster, hosts, vm
+):
+    a, b = hosts
+    drain_until(cluster, "confirmed")
+    shut_down_and_boot(a)
+    assert a.show()["vms_set_aside"] == [vm] and len(files(a)) == 1
+    b.thaw()
+    wait_until(lambda: not a.show()["vms_set_aside"] and not files(a), "b's word to free the copy")
+    assert cluster.placement() == {("b", "running")}
+
+
+def test_a_copy_whose_file_is_cut_short_is_not_revived_but_can_be_discarded(cluster, hosts, vm):
+    a, _ = hosts
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    shut_down(a)
+    (file,) = files(a)
+    file.write_bytes(file.read_bytes()[: file.stat().st_size // 2])
+    a.start()
+    said = cluster.cli.error("vm", "revive", vm, "--host", "a", "--force", expect=FAILED)
+    assert f"{file} is damaged" in said
+    cluster.cli("vm", "discard", vm, "--host", "a")
+    wait_until(lambda: not files(a), "the file to go")
+
+
+@pytest.mark.parametrize("chosen, other", ["ab", "ba"])
+def test_of_two_saved_copies_either_will_do(cluster, chosen, other):
+    a = cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    (name,) = apply_herd(cluster, count=1)
+    with Writers(cluster, [name]) as writers:
+        drain_until_leave(cluster, "--mode", "postcopy", "--bandwidth", "80mbit")
+        restore(cluster)
+        start_agents(cluster)
+        for host in (a, b):
+            wait_for_quarantine(host, name)
+            shut_down_and_boot(host)
+        cluster.cli("vm", "revive", name, "--host", chosen)
+        assert "has VM" in cluster.cli.error("vm", "revive", name, "--host", other, expect=FAILED)
+        cluster.cli("vm", "discard", name, "--host", other)
+    writers.assert_nothing_lost()
+    assert cluster.placement() == {(chosen, "running")}
+
+
+def test_a_takeover_that_waits_for_the_registry_does_not_cost_the_other_vms(cluster, hosts, vm):
+    a, b = hosts
+    cluster.cli("template", "create", "other", "--host", "b", "--size", "1MiB")
+    cluster.cli("vm", "create", "own", "--host", "b", "--template", "other")
+    has_won = b.stop_at("confirming", also=[a])
+    with cluster.cli.daemon(cluster.directory / "drain", "drain", "a", "--to", "b"):
+        has_won()
+    cluster.etcd.kill()
+    b.thaw()
+    os.kill(b.pid, signal.SIGPWR)
+    b.wait_for_log("the agent stops once etcd has settled the commit")
+    b.wait_for_log("1 VMs are saved")
+    b.kill()
+    cluster.etcd.start()
+    a.thaw()
+    b.start()
+    wait_until(lambda: cluster.vms()["own"]["state"] == "running", "the VM to resume")

@@ -236,3 +236,15 @@ def test_a_save_of_0_3_0_resumes(cluster):
         guest = GuestClient(vms[name]["address"])
         assert (guest("GETRANGE", 0, 0, 3), guest("GETRANGE", 9, 0, 5)) == (b"kept", b"page 9")
     assert root("host", "show", "a")["frames_used"] < 48
+
+
+def test_an_agent_that_restarts_leaves_a_host_safe_to_switch_off(cluster, herd):
+    a = cluster.hosts["a"]
+    cluster.cli("drain", "a", "--to-disk")
+    for ending in (signal.SIGKILL, signal.SIGTERM):
+        a.kill_agent(ending)
+        a.start()  # It listens only once every save that is due has resumed.
+        assert cluster.placement() == {("a", "saved")}
+    a.kill()
+    a.start()
+    assert cluster.placement() == {("a", "running")}

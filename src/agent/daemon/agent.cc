@@ -356,12 +356,12 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
 // Until then it serves its residents, and can save and resume them.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Migrations& migrations,
                         Cached<api::Census>& census, Ports& ports, GuestPorts& guest_ports,
-                        Orphans& orphans, EventLog& events, NoticeReader& notices,
-                        const Uptime& uptime, const sigset_t& endings,
-                        const std::function<Result<Incarnation>()>& join) {
+                        Orphans& orphans, EventLog& events, NoticeReader& notices, Uptime& uptime,
+                        const sigset_t& endings, const std::function<Result<Incarnation>()>& join) {
   const std::unique_ptr<SaveFolder> save_folder = native_save_folder(save_folder_of(options));
   Saves saves({host, *save_folder, [&](const Deed& deed) { events.note(deed); },
-               std::bind_front(&GuestPorts::lease, &guest_ports), uptime.boot()},
+               std::bind_front(&GuestPorts::lease, &guest_ports), uptime.boot(),
+               uptime.has_stayed_up(), [&] { uptime.expect_restart(true).IgnoreError(); }},
               options.resume_unattended);
   saves.open();
   SyncLoop loop(host);

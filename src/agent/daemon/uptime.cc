@@ -69,6 +69,7 @@ void Uptime::take_over(const Spawner& spawner, std::vector<ProcessHandle> sentin
   spawner_ = &spawner;
   std::erase_if(sentinels, std::mem_fn(&ProcessHandle::dying));
   if (sentinels.empty()) return;
+  found_sentinel_ = true;
   if (!under_systemd_) host_began_ = last_host_began_;
   if (!expect_restart(true).ok()) return;
   for (const ProcessHandle& sentinel : sentinels) sentinel.kill();
@@ -89,7 +90,7 @@ Result<bool> Uptime::expect_restart(bool expected) {
 }
 
 std::string Uptime::boot() const {
-  return under_systemd_ ? this_boot() + "/" + std::to_string(machine_began_ / 1ms) : "";
+  return this_boot() + "/" + std::to_string(machine_began_ / 1ms);
 }
 
 Duration Uptime::of_machine() const { return since_boot() - machine_began_; }

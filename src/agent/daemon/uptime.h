@@ -17,9 +17,9 @@ namespace caravan {
 // kernel with other hosts, and then a loss of power is no more than the end of its processes. So
 // there the host also starts anew with an agent whose forerunner was not stopped in order.
 //
-// An empty host has no other process, so that a crash of its agent would look the same. While a
-// roll waits for the difference, the agent keeps a *sentinel*: a process that only sleeps, and so
-// outlives a crash but not the host.
+// An empty host has no other process, so that a crash of its agent would look the same. For a
+// roll or a save that waits for the difference, the agent keeps a *sentinel*: a process that only
+// sleeps, and so outlives a crash but not the host.
 class Uptime {
  public:
   // Before the agent has written anything in its state folder.
@@ -29,8 +29,10 @@ class Uptime {
   void take_over(const Spawner& spawner, std::vector<ProcessHandle> sentinels);
   Result<bool> expect_restart(bool expected);  // Says whether that is news. Thread-safe.
 
-  // Names this boot of the host. It is empty without systemd, where that is only a guess.
-  std::string boot() const;
+  std::string boot() const;  // Of the machine.
+  // Whether the host is sure to have been up since a restart was expected, if that was in this
+  // boot.
+  bool has_stayed_up() const { return under_systemd_ || found_sentinel_; }
   Duration of_machine() const;
   Duration of_host() const;
 
@@ -47,6 +49,7 @@ class Uptime {
   Duration machine_began_{};
   Duration host_began_{};
   Duration last_host_began_{};  // As the last agent had it.
+  bool found_sentinel_ = false;
   const Spawner* spawner_ = nullptr;
   Mutex mutex_;
   std::optional<ProcessHandle> sentinel_ GUARDED_BY(mutex_);

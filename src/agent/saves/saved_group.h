@@ -19,7 +19,11 @@ struct SaveSite {
   std::function<void(const Deed&)> tell = [](const Deed&) {};  // It must not block.
   // Keeps a port from other VMs for as long as the result lasts.
   std::function<std::shared_ptr<void>(uint16_t)> keep_port = [](uint16_t) { return nullptr; };
-  std::string boot;  // It tells this boot of the host from any other. Empty if that is not known.
+  // It names this boot of the machine. A host that shares its machine can lose its power within
+  // one.
+  std::string boot;
+  bool host_has_stayed_up = true;                // Since any save that was made in that boot.
+  std::function<void()> expect_restart = [] {};  // So that the next agent can tell that.
 };
 
 // One save on the host's disk, and the VMs that it holds. Each of those stays among the

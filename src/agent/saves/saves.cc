@@ -115,7 +115,8 @@ void Saves::note_trouble(const std::string& file, const std::string& what) {
 Status Saves::take_on(const std::string& id) {
   ASSIGN_OR_RETURN(std::unique_ptr<SavedGroup> group, SavedGroup::open(site_, id));
   const saved::Roster& roster = group->roster();
-  if (!site_.boot.empty() && roster.host_boot() == site_.boot && !group->vms().empty()) {
+  const bool same_boot = !site_.boot.empty() && roster.host_boot() == site_.boot;
+  if (same_boot && site_.host_has_stayed_up && !group->vms().empty()) {
     const Duration after = roster.resume_after_ms() * 1ms;
     keep_saved(after > 0s ? std::optional(after) : std::nullopt);
   }
@@ -139,6 +140,7 @@ Status Saves::commit(const std::string& id, std::span<const std::shared_ptr<Vm>>
   bool named = committed.ok();
   host_.lock.unlocked([&] {
     if (!named) return;
+    site_.expect_restart();
     committed = site_.folder.rename(draft_of(id), file);
     if (committed.ok()) {
       committed = site_.folder.sync();

@@ -190,7 +190,11 @@ void save_most(Saves& saves, bool in_quarantine) REQUIRES(host_lock) {
       return !vm || !is_due(*vm);
     });
     if (vms.empty()) return;
-    Saving saving(saves, {.id = migration_id(host.platform.fresh_seed()), .vms = vms, .in_quarantine = in_quarantine}, manner);
+    Saving saving(saves,
+                  {.id = migration_id(host.platform.fresh_seed()),
+                   .vms = vms,
+                   .in_quarantine = in_quarantine},
+                  manner);
     if (saving.run([](const Migration&) { return ok(); }).state() == Migration::COMMITTED) return;
     if (!saving.culprit().empty()) {
       std::erase(vms, saving.culprit());
@@ -225,6 +229,11 @@ void save_all_that_can_be(Saves& saves) {
         [&]() REQUIRES(host_lock) { return host.hypervisor.select(is_being_saved).empty(); },
         Duration::max());
   }
+}
+
+void name_what_is_unsaved(Saves& saves) {
+  Host& host = saves.site().host;
+  const Locked locked(host.lock);
   const Names left = names_of(host.hypervisor.select([](const Vm& vm) {
     return vm.whole() && !vm.saved && !vm.powered_off() &&
            !vm.is<copy_state::Arriving, copy_state::Saved>();

@@ -48,10 +48,11 @@ A save resumes as a whole. To resume one clone by itself would give it copies of
 
 **To run guests while their pages follow was not built.** A file is known to be sound only once all of it has been read, which takes 30 s at full size, so no VM can both
 answer within 2 s and never run from a damaged file. The nearest promise is that no damaged *page* runs: a guest would wait at one, after it had taken writes and used its save up.
-That weakens P13. It also needs residents with absent pages, which the next agent would have to go on loading, and which could not be moved, cloned or saved meanwhile.
+That weakens P13. The time itself is within reach: on a quiet machine the index and the tables are ready 0.22 to 0.56 s into the load of 9 to 18 GiB. It also needs residents with absent pages, which the next agent would have to go on loading, and which could not be moved, cloned or saved meanwhile.
 
 **An agent that restarts is no reboot.** It used to resume the VMs of a host that had just been called safe to switch off, and use their save up. So the roster names the boot,
-and in that boot only an order or `--resume-after` resumes it. That holds only under systemd. Elsewhere a host's boot is no more than the end of its processes.
+and in that boot only an order or `--resume-after` resumes it. That held only under systemd at first, since elsewhere a host's boot may be no more than the end of its processes.
+There a save now leaves the sentinel that a roll uses for the same question, and the boot counts as the same only if the next agent finds that alive.
 
 ## Who orders a save
 
@@ -65,7 +66,25 @@ when waiting for a neighbour could not help, since a save is an outage.
 | To move VMs at a shutdown | Off by default, since neighbours share a battery. With `shutdown_deadline` the agent gives itself the order of `drain --to-disk --deadline`, and then saves whatever is left. |
 
 A host may not read the rules. So that order has the proviso that the fleet has never had any, and otherwise the registry refuses its first leg and all VMs are saved.
-A call that tells a host which of its VMs are bound would lift that. A copy in quarantine is not saved, since a file has no way to say that only a revival may run it.
+A call that tells a host which of its VMs are bound would lift that.
+
+## What a failed move has left
+
+A shutdown saved only the host's own VMs, and so lost one whose only copy was in quarantine. It also lost a copy that waited for a silent destination, which is just what
+a power cut in the middle of a drain leaves. And a takeover that waited for the registry came before the save, without limit, so it cost the destination all its other VMs.
+
+| how the copy comes back | verdict |
+| --- | --- |
+| Loaded at the start, as if it had been adopted | Not built. It delays the host's own VMs, takes their memory, and still needs a stand-in when the load fails. |
+| As a `Saved` guest that is flagged as quarantined | Not built. The migration would not find it among its copies, and would report the VM as lost. |
+| As a `Quarantined` guest without memory, with the marks of its migration | Chosen. Listing, revival, discarding and the peer's word work as before. A revival makes it `Saved`, and it resumes as any save does. |
+
+- Such copies have a file of their own, written after the host's VMs. It may stay for days, and would otherwise keep the whole save on the disk.
+- A copy in a file is never taken back by itself, even if its destination has refused it, since the file may be from an old disk (P13).
+- A copy whose commit the registry has not settled after the shutdown's 33 s of patience goes into quarantine too. An operator must then choose, where the registry could have.
+- Copies that are revived one by one no longer share anything but their template.
+- Damage to a file's pages shows only at the load, when the revival is on record already.
+- A copy with a disk is left out. Its disk comes back in quarantine by itself, without its memory.
 
 ## What the seeds found
 

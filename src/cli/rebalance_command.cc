@@ -142,7 +142,8 @@ class SiteJob {
     for (const api::Host& host : map_in_parallel(hosts, [&](const api::Host& each) {
            return takes_vms(each) ? ask_agent(client_, each) : each;
          })) {
-      if (takes_vms(host)) {
+      // One with saved VMs looks empty, and needs that room for them.
+      if (takes_vms(host) && host.vms_saved() == 0) {
         layout_.hosts[host.name()] = host;
       } else {
         left_out_.push_back(host.name());
@@ -256,7 +257,7 @@ Report report_on(const std::vector<SiteJob*>& jobs) {
   if (moved && report.exit == Exit::kRefused) report.exit = Exit::kAborted;
   if (!json["left_out"].empty()) {
     report.text += fmt::format(
-        "These are cordoned, unreachable or of another release, and are left out: {}.\n",
+        "These are left out, as cordoned, unreachable, of another release or with saved VMs: {}.\n",
         fmt::join(json["left_out"].get<Names>(), ", "));
   }
   report.text += vms == 0

@@ -50,6 +50,15 @@ def test_a_rebalance_makes_the_moves_of_its_dry_run_and_a_second_makes_none(clus
     cluster.assert_no_leaks()
 
 
+def test_the_room_that_saved_vms_will_need_is_not_filled(cluster):
+    for name in "ab":
+        add(cluster, name, 9, "8MiB")
+    cluster.cli("drain", "a", "--to-disk")
+    cluster.cli("host", "uncordon", "a")
+    done = cluster.cli("fleet", "rebalance")
+    assert (done["moves"], done["left_out"]) == ([], ["a"])
+
+
 def test_a_rebalance_relieves_vms_that_wait_for_memory(cluster):
     a = add(cluster, "a", 0, "4MiB")
     add(cluster, "b", 0, "4MiB")

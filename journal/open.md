@@ -7,6 +7,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
+1. **A shutdown does not save a VM whose commit no member settles,** so it is lost if both its hosts go down ([saves.md](saves.md#what-a-failed-move-has-left)). The test is `test_a_shutdown_saves_a_vm_whose_commit_no_member_settles`.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).

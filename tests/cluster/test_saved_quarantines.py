@@ -9,6 +9,7 @@ from harness import FAILED, Writers, apply_herd, wait_until
 from harness.daemon import PATIENCE_S
 from test_amnesia import drain_until_leave, restore, start_agents
 from test_fates import reboot
+from test_known_defects import known_defect, promise
 from test_saves import files, shut_down
 from test_second_copies import drain_until, give_up_on_b, wait_for_quarantine
 
@@ -88,28 +89,36 @@ def test_of_two_saved_copies_either_will_do(cluster, chosen, other):
     assert cluster.placement() == {(chosen, "running")}
 
 
-def test_a_site_that_loses_its_registry_in_a_commit_shuts_down_with_every_vm(cluster, hosts, vm):
-    a, b = hosts
-    cluster.cli("template", "create", "other", "--host", "b", "--size", "1MiB")
-    cluster.cli("vm", "create", "own", "--host", "b", "--template", "other")
-    with Writers(cluster, [vm, "own"]) as writers:
-        pass
+def lose_the_registry_in_a_commit(cluster, a, b):
     has_won = b.stop_at("confirming", also=[a])
     with cluster.cli.daemon(cluster.directory / "drain", "drain", "a", "--to", "b"):
         has_won()
     cluster.etcd.kill()
-    for host in hosts:
-        host.thaw()
-        host.ended_on_purpose = True
-        os.kill(host.pid, signal.SIGPWR)
-    wait_until(lambda: not a.running() and not b.running(), "the agents to end", 3 * PATIENCE_S)
-    for host in hosts:
-        host.kill()
 
+
+def test_a_takeover_that_waits_for_the_registry_does_not_cost_the_other_vms(cluster, hosts, vm):
+    a, b = hosts
+    cluster.cli("template", "create", "other", "--host", "b", "--size", "1MiB")
+    cluster.cli("vm", "create", "own", "--host", "b", "--template", "other")
+    lose_the_registry_in_a_commit(cluster, a, b)
+    b.thaw()
+    os.kill(b.pid, signal.SIGPWR)
+    b.wait_for_log("the agent stops once etcd has settled the commit")
+    b.wait_for_log("1 VMs are saved")
+    b.kill()
     cluster.etcd.start()
-    for host in hosts:
-        host.start()
-        wait_for_quarantine(host, vm)
-    cluster.cli("vm", "revive", vm, "--host", "b")
-    assert cluster.placement() == {("b", "running")}
-    writers.assert_nothing_lost()
+    a.thaw()
+    b.start()
+    wait_until(lambda: cluster.vms()["own"]["state"] == "running", "the VM to resume")
+
+
+@known_defect("a save takes no copy that its migration still has")
+def test_a_shutdown_saves_a_vm_whose_commit_no_member_settles(cluster, hosts, vm):
+    a, b = hosts
+    lose_the_registry_in_a_commit(cluster, a, b)
+    b.kill()
+    a.thaw()
+    a.ended_on_purpose = True
+    os.kill(a.pid, signal.SIGPWR)
+    wait_until(lambda: not a.running(), "the agent to end", 3 * PATIENCE_S)
+    promise(files(a), "the VM is lost")

@@ -1,25 +1,11 @@
 #include "agent/daemon/going_down.h"
 
-#include "agent/migrations/settlement.h"
 #include "agent/saves/saving.h"
 #include "migration/protocol/timing.h"
 #include "registry/records/entries.h"
 
 namespace caravan {
 namespace {
-
-// Only the registry could settle these, and it has had its time. Returns whether there were any.
-bool strand_unsettled_copies(Host& host) {
-  const Locked locked(host.lock);
-  const auto copies = host.hypervisor.select([](const Vm& vm) {
-    return awaits_outcome(vm) && vm.observer != nullptr && vm.disk() == nullptr;
-  });
-  for (const auto& vm : copies) {
-    vm->observer = nullptr;
-    vm->activity = Activity::kNone;
-  }
-  return !copies.empty();
-}
 
 // A destination that is silent may have lost its power already, and the VMs with it. So the copies
 // that wait for its word go into quarantine, from where they can be saved.
@@ -29,7 +15,7 @@ void save_what_is_here(Migrations& migrations, Saves& saves, const std::string& 
       migrations.cancel(migration.id(), reason).IgnoreError();  // It may have ended just now.
   }
   save_all_that_can_be(saves);
-  if (strand_unsettled_copies(saves.site().host)) save_all_that_can_be(saves);
+  name_what_is_unsaved(saves);
 }
 
 }  // namespace
@@ -48,7 +34,6 @@ void save_before_going_down(Migrations& migrations, Saves& saves) {
     while (!ended.result(1h)) continue;
   }
   save_what_is_here(migrations, saves, reason);
-  name_what_is_unsaved(saves);
 }
 
 }  // namespace caravan

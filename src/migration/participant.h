@@ -151,9 +151,7 @@ class Participant : public GuestObserver {
   // Carries out an order that needs no more than the guest.
   void obey(const auto& order) {
     if constexpr (requires { caravan::obey(order, *group_.front(), host_); }) {
-      Vm& vm = *group_[order.guest];
-      // A shutdown that could wait no longer has put it in quarantine.
-      if (vm.activity != Activity::kSaving) caravan::obey(order, vm, host_);
+      caravan::obey(order, *group_[order.guest], host_);
     } else {
       CHECK(!"an effect of the other end's");
     }

@@ -69,6 +69,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [last-checks.md](last-checks.md) | What the last independent checks ran and found |
 | [check-of-0.3.0.md](check-of-0.3.0.md) | What the check of the new engine, drains and saves found |
 | [check-of-saves-disks-and-upgrades.md](check-of-saves-disks-and-upgrades.md) | What the check of saves, rolls, real guests, disks and the upgrade found |
+| [check-of-large-guests-and-joins.md](check-of-large-guests-and-joins.md) | What the check of large guests, joins and shutdowns that move VMs found |
 | [refused-work.md](refused-work.md) | The features and the speed work that were [taken out again](#work-that-is-no-longer-in-the-tree), and the mends that stayed |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes since 411e67d cost in speed |
 | [suite.md](suite.md) | How the suite's stages share the processors |
@@ -99,7 +100,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | [real-guests.md](real-guests.md), [qemu-again.md](qemu-again.md) | Stock QEMU behind the boundary; its clones, mappings, processor and clock |
 | [qemu-isolation.md](qemu-isolation.md), [using-real-guests.md](using-real-guests.md) | How a QEMU is sealed, and what users met |
 | [frames-as-requests.md](frames-as-requests.md) | How a QEMU guest is lent through the clients' queue |
-| [held-qemu.md](held-qemu.md) | How a guest that stands still outlives its QEMU |
+| [held-qemu.md](held-qemu.md) | How a guest that stands still outlives its QEMU and its keeper |
+| [real-guests-measured.md](real-guests-measured.md) | Real guests beside their goals: Redis, PostgreSQL, a large guest and KVM |
 | [disks-again.md](disks-again.md) | How disks are saved, what an old or replaced folder does to them, and a first run beside stock QEMU |
 | [deadline.md](deadline.md) | The first design of a drain with a deadline |
 | [roll-without-a-spare.md](roll-without-a-spare.md) | The first design for rolling a full site |

@@ -50,8 +50,8 @@ def test_what_is_reported_as_moved_survives_the_source(cluster):
     a.kill()
     assert reported[0] == "web-7"
     for name in reported:
-        vm = cluster.cli("vm", "show", name)
-        assert (vm["host"], vm["state"]) == ("b", "running")
+        assert cluster.cli("vm", "show", name)["host"] == "b"
+        wait_until(lambda: cluster.cli("vm", "show", name)["state"] == "running", name)
 
 
 def test_too_little_room_goes_to_the_highest_priorities(cluster):
@@ -95,6 +95,27 @@ def test_a_vm_that_needs_its_command_holds_up_no_other(cluster):
     cluster.begin("drain", "a", "--deadline", "1h", "--bandwidth", "4mbit")
     wait_until(lambda: cluster.vms()["web-2"]["host"] == "b", "the last wave")
     assert cluster.vms()["web-1"]["host"] == "a"
+
+
+def test_a_wave_that_stays_unconfirmed_lets_its_other_vms_go_elsewhere(cluster):
+    cluster.add_hosts("a", "c")
+    b = cluster.add_host("b", "1GiB", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    names = apply_herd(cluster, count=3, size="1MiB", writes_per_s=0)
+    reached = b.stop_at("confirmed")
+    wave = cluster.cli("drain", "a", "--deadline", "1h", "--bandwidth", "1mbit", "--detach")
+    reached()
+
+    def on_c():
+        return {name for name, vm in cluster.vms().items() if vm["host"] == "c"}
+
+    def held():
+        return set(cluster.migration(wave["id"])["quarantined_vms"])
+
+    wait_until(lambda: on_c() and on_c() | held() == set(names), "the others to reach c")
+    assert held() and not held() & on_c()
+    b.thaw()
+    wait_until(lambda: cluster.placement() == {("b", "running"), ("c", "running")}, "its word")
+    wait_until(lambda: not cluster.hosts["a"].copies(), "the source to free its copies")
 
 
 def lift_limits(cluster):

@@ -100,7 +100,23 @@ a power cut in the middle of a drain leaves. And a takeover that waited for the 
 ## Figures
 
 `bench/save` times a save and a resume, and then direct I/O of as many bytes on the same disk. The times include the command's start, or the agent's.
-**None was taken on a quiet machine, and they miss their goals.** These are three alternate runs of lumenfield at 1/32, which is 2.26 GiB, on 32 cores at a load of 165 to 316,
+These are of 004da969 on a quiet virtual machine with 32 cores, one run each:
+
+| lumenfield at | 1/8 | 1/8 | 1/4 | goal |
+| --- | --- | --- | --- | --- |
+| footprint, GiB | 9.0 | 9.0 | 17.9 | |
+| file over footprint | 1.007 | 1.006 | 1.024 | 1.02 |
+| save, and the disk's writing, s | 6.2, 7.5 | 6.3, 5.2 | 20.2, 15.0 | |
+| save over the disk | 0.82 | 1.23 | 1.34 | 1.15 |
+| of the save: before the stop, after it, and outside the writer, s | 2.8, 3.0, 0.4 | 2.6, 3.3, 0.4 | 18.0, 1.2, 0.9 | |
+| resume, and the disk's reading, s | 6.6, 6.2 | 4.3, 4.7 | 18.5, 8.5 | |
+| resume over the disk | 1.08 | 0.93 | 2.17 | 1.15 |
+| the dry run's error | -36% | -43% | -68% | 20% |
+
+That disk has no one speed. At 1/8 it took the first three quarters at 2.6 GB/s or more, and the last at 0.8 GB/s. The audit is not to blame, since at 1/4 it had twice the work
+and ended within 1.1 s. The dry run writes for a second, and so sees only the first speed.
+
+The figures before those were taken on a busy machine. These are three alternate runs of lumenfield at 1/32, which is 2.26 GiB, on 32 cores at a load of 165 to 316,
 and a disk of about 0.8 GB/s. The later build also has the receiver that lands pages without locks.
 
 | | 7906e56e | 13086727 | goal |
@@ -129,9 +145,12 @@ The agent logs its phases. In the best of those runs:
 | resume | index 182, prepare 113, tables and shares 1,099, the rest and the audit 5,109, processes 6 | 1,237: the agent's start and the registry | 2,937 |
 
 **What stands in the way.** The writing keeps up with the disk, and the rest of a save is outside it. A resume waits for processors: the kernel's clearing of huge pages is
-by far the largest item in its profile. Making those 500 ms ahead gained nothing, at 7.2-10.9 s against 7.7-11.4 s, and was dropped. The next step is a run on a quiet machine at 1/8 or more.
+by far the largest item in its profile. Making those 500 ms ahead gained nothing, at 7.2-10.9 s against 7.7-11.4 s, and was dropped. At 1/16 that clearing was 60% of the loaders' samples, at about 0.5 GB/s for each core.
+`bench/save` therefore now times the first touch of as much memory too.
 
 ## Metrics
+
+A rebalance took a host with saved VMs for an empty one, and filled the room that they need to resume. It now leaves such a host out. Other placement relies on the drain's cordon.
 
 `can_be_emptied` used to ask for one neighbour, so at 56% full it was 0 for every host, and its alert never ended. It now fills up to 16 neighbours with VMs of the mean size.
 The times are bytes over the rate of the last save or the largest recent migration, and a host without a migration borrows its site's slowest. A restart forgets those rates.

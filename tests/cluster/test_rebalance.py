@@ -45,9 +45,19 @@ def test_a_rebalance_makes_the_moves_of_its_dry_run_and_a_second_makes_none(clus
     done = cluster.cli("fleet", "rebalance")
     planned = {vm: move["destination"] for move in plan["moves"] for vm in move["vms"]}
     assert owners(cluster) == before | planned and not {"a0", "a8"} & set(planned)
-    assert done["balanced"] and spread(*hosts) <= 0.05
+    assert done["balanced"]
+    wait_until(lambda: spread(*hosts) <= 0.05, "the source to free its copies")
     assert cluster.cli("fleet", "rebalance")["moves"] == []
     cluster.assert_no_leaks()
+
+
+def test_the_room_that_saved_vms_will_need_is_not_filled(cluster):
+    for name in "ab":
+        add(cluster, name, 9, "8MiB")
+    cluster.cli("drain", "a", "--to-disk")
+    cluster.cli("host", "uncordon", "a")
+    done = cluster.cli("fleet", "rebalance")
+    assert (done["moves"], done["left_out"]) == ([], ["a"])
 
 
 def test_a_rebalance_relieves_vms_that_wait_for_memory(cluster):

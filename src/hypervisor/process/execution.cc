@@ -77,7 +77,9 @@ void ProcessExecution::set_lease(Instant until) {
   if (resident) control_.replies_released = ControlBlock::kUnlimited;
   const Instant turn_away_at = resident ? kNever : Instant{};
   const bool changed = control_.turn_away_at.exchange(turn_away_at) != turn_away_at;
-  if (has_passed(control_.lease_end.exchange(until)) || changed) ring();
+  // Each grant tells a guest without a loan again that it has no lease, which is no news.
+  const Instant before = control_.lease_end.exchange(until);
+  if ((before != until && has_passed(before)) || changed) ring();
 }
 
 // It is put off on every tick, and in a crowd each control block is a miss in the cache.

@@ -17,6 +17,7 @@ Importer::Importer(Participant& destination, const protocol::DestinationProtocol
     : destination_(destination),
       protocol_(protocol),
       receiver_(std::make_unique<Receiver>(host_, group_, reservation_, offer)),
+      maps_(Receiver::table_entries(offer)),
       digests_sent_(offer.guests_size()) {}
 
 // Admission.

@@ -24,7 +24,8 @@ policy::Place place_of(const protocol::source_loan::State& loan) {
 // home.
 bool rests(const Participant& source, const protocol::source_loan::State& loan) {
   const auto* const home = std::get_if<protocol::source_loan::Home>(&loan);
-  return home != nullptr && source.now() - source.unanswered_for() < home->rests_until;
+  return home != nullptr && home->rests_until != Instant{} &&
+         source.now() - source.unanswered_for() < home->rests_until;
 }
 
 }  // namespace
@@ -140,6 +141,8 @@ void Exporter::fill(wire::Heartbeat& heartbeat) {
                             !situation_.at(policy::Place::kHome).empty();
   if (!more_to_lend) return;
   // However slow the way there has seemed, a way back that seems starved is tried again.
+  if (policy::loans(situation_) == policy::Loans::kStarved && situation_.departed().empty())
+    return_gauge_.hasten_probe();
   const double worth_having =
       std::max(gauge_.pages_per_s(), 2 * policy::least_way_back(situation_));
   heartbeat.set_padding_pages(
@@ -189,10 +192,14 @@ void Exporter::note_use_of_link(bool busy) {
   if (in<SendingMaps, Copying>() && linked() && !ran_dry_) gauge_.note_use(busy);
 }
 
-// In a crowd, those that write less than a page in a tick take turns, unless they are rationed.
+// In a crowd, those that write less than a page in a tick take turns. Under a ration that is only
+// for those whose savings last until their next turn.
 bool Exporter::looks_at(GuestIndex guest) const {
-  return rota_.is_turn_of(guest) || throttle_ ||
-         situation_.guests[guest].writes_per_s * to_seconds(kTickInterval) >= 1;
+  const double ticks_in_round = static_cast<double>(group_.size()) / Rota::kAtOnce;
+  const double ticks =
+      throttle_ ? std::max(1.0, 2 * ticks_in_round / policy::kLeastRationSaved) : 1;
+  return situation_.guests[guest].writes_per_s * ticks * to_seconds(kTickInterval) >= 1 ||
+         rota_.is_turn_of(guest);
 }
 
 void Exporter::measure(policy::Staging staging) {
@@ -242,15 +249,20 @@ void Exporter::throttle(std::optional<double> ration) {
     for (const auto& vm : group_) vm->execution().set_dirty_limit(Execution::kUnlimited);
     return;
   }
-  if (!throttle_) throttle_.emplace(group_.size(), source_.now());
+  const bool begins = !throttle_;
+  if (begins) throttle_.emplace(group_.size(), source_.now());
   throttle_->refill(*ration, source_.now());
   for (const GuestIndex guest : group_.indexes()) {
-    Vm& vm = *group_[guest];
-    const uint64_t dirtied = vm.memory().pages_dirtied();
     if (place_of(protocol_.loan(guest)) == policy::Place::kReturning) continue;
+    Guest& state = guests_[guest];
+    if (begins || looks_at(guest)) {
+      Vm& vm = *group_[guest];
+      const uint64_t dirtied = vm.memory().pages_dirtied();
+      state.at_limit = dirtied >= vm.execution().dirty_limit();
+      state.brake.set(vm, dirtied + throttle_->allowance(guest), source_.now());
+    }
     // The destination counts those that are lent.
-    if (!lent(guest) && dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
-    guests_[guest].brake.set(vm, dirtied + throttle_->allowance(guest), source_.now());
+    if (state.at_limit && !lent(guest)) ++guests_throttled_;
   }
 }
 

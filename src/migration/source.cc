@@ -324,9 +324,10 @@ void Source::hand_over_due() {
          exporter_.due(ready >= needed && (in_turns || may_stand_together()))) {
       if (!on_loan && ready != Readiness::kForAny) {
         tell(ProbeWanted{});
-      } else if ((on_loan || is_ready_to_stand(guest)) && (!in_turns || takes_turn(guest))) {
-        tell(Due{guest, on_loan});
+        break;
       }
+      if ((on_loan || is_ready_to_stand(guest)) && (!in_turns || takes_turn(guest)))
+        tell(Due{guest, on_loan});
     }
   } while (pausing_.size() > before);
   Guests paused;

@@ -1,4 +1,5 @@
 #include "migration/exporter.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 
@@ -24,7 +25,8 @@ policy::Place place_of(const protocol::source_loan::State& loan) {
 // home.
 bool rests(const Participant& source, const protocol::source_loan::State& loan) {
   const auto* const home = std::get_if<protocol::source_loan::Home>(&loan);
-  return home != nullptr && source.now() - source.unanswered_for() < home->rests_until;
+  return home != nullptr && home->rests_until != Instant{} &&
+         source.now() - source.unanswered_for() < home->rests_until;
 }
 
 }  // namespace
@@ -140,6 +142,8 @@ void Exporter::fill(wire::Heartbeat& heartbeat) {
                             !situation_.at(policy::Place::kHome).empty();
   if (!more_to_lend) return;
   // However slow the way there has seemed, a way back that seems starved is tried again.
+  if (policy::loans(situation_) == policy::Loans::kStarved && situation_.departed().empty())
+    return_gauge_.hasten_probe();
   const double worth_having =
       std::max(gauge_.pages_per_s(), 2 * policy::least_way_back(situation_));
   heartbeat.set_padding_pages(
@@ -178,6 +182,7 @@ void Exporter::harvest(policy::Staging staging) {
   }
   measure(staging);
   recalls_ = planner_->review(situation_);
+  if (xx::on() && X("PLAN", 0)) { static Instant at; if (source_.now() - at > 500ms) { at = source_.now(); fprintf(xx::log(), "PLAN %.1f link%.0f busy%.2f back%.0f msg%zu mode%d lends%d ration%.0f left%lu stuck%.1f rtt%.1f\n", to_seconds(situation_.watched), situation_.link.pages_per_s, situation_.link.busy_share, situation_.back.pages_per_s, bulk_pages(), (int)planner_->mode(), lends(), planner_->ration(situation_).value_or(0), sender_.frames_left(), to_seconds(situation_.stuck_for), to_milliseconds(source_.latest_round_trip())); } }  // XX
   if (in<Probing>()) return end_dry_run_if_due();
   throttle(protocol_.state().facts.trouble || waiting_ ? std::nullopt
                                                        : planner_->ration(situation_));
@@ -189,10 +194,14 @@ void Exporter::note_use_of_link(bool busy) {
   if (in<SendingMaps, Copying>() && linked() && !ran_dry_) gauge_.note_use(busy);
 }
 
-// In a crowd, those that write less than a page in a tick take turns, unless they are rationed.
+// In a crowd, those that write less than a page in a tick take turns. Under a ration that is only
+// for those whose savings last until their next turn.
 bool Exporter::looks_at(GuestIndex guest) const {
-  return rota_.is_turn_of(guest) || throttle_ ||
-         situation_.guests[guest].writes_per_s * to_seconds(kTickInterval) >= 1;
+  const double ticks_in_round = static_cast<double>(group_.size()) / Rota::kAtOnce;
+  const double ticks =
+      throttle_ ? std::max(1.0, 2 * ticks_in_round / policy::kLeastRationSaved) : 1;
+  return situation_.guests[guest].writes_per_s * ticks * to_seconds(kTickInterval) >= 1 ||
+         rota_.is_turn_of(guest);
 }
 
 void Exporter::measure(policy::Staging staging) {
@@ -242,15 +251,20 @@ void Exporter::throttle(std::optional<double> ration) {
     for (const auto& vm : group_) vm->execution().set_dirty_limit(Execution::kUnlimited);
     return;
   }
-  if (!throttle_) throttle_.emplace(group_.size(), source_.now());
+  const bool begins = !throttle_;
+  if (begins) throttle_.emplace(group_.size(), source_.now());
   throttle_->refill(*ration, source_.now());
   for (const GuestIndex guest : group_.indexes()) {
-    Vm& vm = *group_[guest];
-    const uint64_t dirtied = vm.memory().pages_dirtied();
     if (place_of(protocol_.loan(guest)) == policy::Place::kReturning) continue;
+    Guest& state = guests_[guest];
+    if (begins || looks_at(guest)) {
+      Vm& vm = *group_[guest];
+      const uint64_t dirtied = vm.memory().pages_dirtied();
+      state.at_limit = dirtied >= vm.execution().dirty_limit();
+      state.brake.set(vm, dirtied + throttle_->allowance(guest), source_.now());
+    }
     // The destination counts those that are lent.
-    if (!lent(guest) && dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
-    guests_[guest].brake.set(vm, dirtied + throttle_->allowance(guest), source_.now());
+    if (state.at_limit && !lent(guest)) ++guests_throttled_;
   }
 }
 

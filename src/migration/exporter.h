@@ -95,6 +95,7 @@ class Exporter {
     uint64_t once_shared = 0;    // Before it had split any.
     Duration time_away{};        // The meters' clock stands still then.
     Brake brake;
+    bool at_limit = false;  // Of its ration, at the last look.
   };
 
   template <typename... States>

@@ -1,4 +1,5 @@
 #include "migration/importer.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 #include <numeric>
@@ -17,6 +18,7 @@ Importer::Importer(Participant& destination, const protocol::DestinationProtocol
     : destination_(destination),
       protocol_(protocol),
       receiver_(std::make_unique<Receiver>(host_, group_, reservation_, offer)),
+      maps_(Receiver::table_entries(offer)),
       digests_sent_(offer.guests_size()) {}
 
 // Admission.
@@ -54,6 +56,7 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
 }
 
 Status Importer::place_shares(wire::Accept& accept) {
+  XE("dmade");  // XX
   audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
   if (!offer().commit_each()) audit_->put_shares_off();
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
@@ -180,6 +183,7 @@ Status Importer::install_now(std::span<const wire::Map> maps) {
     }
   });
   RETURN_IF_ERROR(explain(installed));
+  if (receiver_->mapped()) XE("dmap");  // XX
   if (receiver_->mapped()) destination_.wake(Duty::kWork);
   announce_if_built();
   for (const wire::Map& map : maps) RETURN_IF_ERROR(note_landed(map.stamp()));

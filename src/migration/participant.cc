@@ -1,4 +1,5 @@
 #include "migration/participant.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 
@@ -171,6 +172,7 @@ void Participant::relinked() {
 void Participant::tell(protocol::Event event) {
   events_.push_back(std::move(event));
   if (events_.size() > 1) return;
+  using namespace protocol; if (const Event& e = events_.front(); is<Offered, Admitted, Built, Recorded, Leave, Decided, Listed, Word, Answered, Freed, Paused, Audited, Booted, Overdue, Returned>(e) && xx::on()) fprintf(xx::log(), "E %c%s %ld\n", sends_memory() ? 's' : 'd', is<Offered>(e) ? "off" : is<Admitted>(e) ? "adm" : is<Built>(e) ? "blt" : is<Recorded>(e) ? "rec" : is<Leave>(e) ? "lv" : is<Decided>(e) ? "dec" : is<Listed>(e) ? "lst" : is<Word>(e) ? "wrd" : is<Answered>(e) ? "ans" : is<Paused>(e) ? "pau" : is<Booted>(e) ? "boot" : is<Audited>(e) ? "aud" : is<Overdue>(e) ? "ovd" : is<Returned>(e) ? "ret" : "frd", xx::ns());  // XX
   for (; !events_.empty(); events_.pop_front()) step(events_.front());
 }
 

@@ -1,4 +1,5 @@
 #include "migration/source.h"
+#include "../xx/xx.h"  // XX
 
 #include <spdlog/spdlog.h>
 
@@ -40,6 +41,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
       lender_(*this, protocol_, order.seed),
       forwarder_(*this, protocol_),
       report_(*this, protocol_, exporter_, lender_, order.status) {
+  XE("begin");  // XX
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
                                                  : policy::kDefaultMaxStall);
 }
@@ -324,9 +326,10 @@ void Source::hand_over_due() {
          exporter_.due(ready >= needed && (in_turns || may_stand_together()))) {
       if (!on_loan && ready != Readiness::kForAny) {
         tell(ProbeWanted{});
-      } else if ((on_loan || is_ready_to_stand(guest)) && (!in_turns || takes_turn(guest))) {
-        tell(Due{guest, on_loan});
+        break;
       }
+      if ((on_loan || is_ready_to_stand(guest)) && (!in_turns || takes_turn(guest)))
+        tell(Due{guest, on_loan});
     }
   } while (pausing_.size() > before);
   Guests paused;

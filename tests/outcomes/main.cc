@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <map>
 
 #include "base/units.h"
 #include "outcomes/contest.h"
@@ -14,6 +15,9 @@
 
 namespace caravan::sim {
 namespace {
+
+const std::map<std::string, Drawer> kDrawers = {
+    {"any", draw_any}, {"forks", draw_crowd}, {"giants", draw_giants}, {"mixed", draw_mixed}};
 
 struct Flags {
   std::string scenario;
@@ -37,6 +41,7 @@ struct Flags {
   uint64_t seed = 1;
   bool contest = false;
   bool range = false;
+  std::string hosts = "any";
   uint64_t draws = 1;
   unsigned jobs = 1;
   bool trace = false;
@@ -117,11 +122,12 @@ Status run_one(const Drain& drain) {
 
 Status run_range(const Flags& flags) {
   if (flags.mode.empty() && !flags.trace) {
-    const Survey survey = survey_range(draw_any, flags.seed, flags.draws, flags.jobs);
+    const Survey survey =
+        survey_range(kDrawers.at(flags.hosts), flags.seed, flags.draws, flags.jobs);
     fmt::print("{}", survey.to_string());
     return survey.failures.empty() ? ok() : error(Code::kInternal, "some draws failed");
   }
-  ASSIGN_OR_RETURN(Draw draw, draw_any(flags.seed));
+  ASSIGN_OR_RETURN(Draw draw, kDrawers.at(flags.hosts)(flags.seed));
   ASSIGN_OR_RETURN(const auto mode, parse_mode(flags.mode));
   draw.drain.options.set_mode(mode);
   draw.drain.trace = flags.trace;
@@ -159,6 +165,8 @@ int main(int argc, char** argv) {
   what.add_flag("--range", flags.range,
                 "Judge every mode on draws from the whole range; with --mode, replay one");
   what.require_option(1);
+  app.add_option("--hosts", flags.hosts, "With --range: the kind of host to draw")
+      ->check(CLI::IsMember(caravan::sim::kDrawers));
   app.add_option("--draws", flags.draws, "With --range: how many seeds, from --seed on");
   app.add_option("--jobs", flags.jobs, "With --range: how many at once");
   app.add_option("--scale", flags.scale, "Multiplies every size");

@@ -288,6 +288,49 @@ Result<Draw> draw_giants(uint64_t seed) {
   return draw;
 }
 
+// Its sets differ in size, and each has a share of the writes that has nothing to do with that.
+Result<Draw> draw_mixed(uint64_t seed) {
+  Dice dice(seed);
+  const uint32_t counts[] = {dice.between(1, 3), dice.between(2, 12),
+                             static_cast<uint32_t>(dice.scale(20, 300))};
+  const Outline outline{counts[0] + counts[1] + counts[2], dice.scale(200, 2000),
+                        dice.scale(50us, 10ms), kMostPages * dice.real(1, 2)};
+  const double link_pages = outline.mbit * kPagesPerMbit;
+  const double load = dice.scale(0.02, 2);
+  const double sizes[] = {dice.scale(1, 10), dice.scale(0.3, 3), dice.scale(1, 10)};
+  const double writes[] = {dice.scale(1, 100), dice.scale(1, 100), dice.scale(1, 100)};
+  const auto share = [](const double(&weights)[3], int set) {
+    return weights[set] / (weights[0] + weights[1] + weights[2]);
+  };
+  std::string text;
+  for (int set = 0; set < 3; ++set) {
+    const double private_fraction = dice.real(0.1, 0.7);
+    const double pages = share(sizes, set) * outline.pages / (1 + counts[set] * private_fraction);
+    const double zipf = dice.one_of({0.0, 0.7, 0.99});
+    const double working_set = dice.one_of({0.1, 0.5, 1.0});
+    const int write_bytes = dice.one_of({64, 4096, 4096});
+    text += fmt::format(
+        "[[template]]\nname = 't{0}'\nsize = '{1}KiB'\n"
+        "[[guests]]\nname = 'g{0}'\ntemplate = 't{0}'\ncount = {2}\nprivate_fraction = {3:.3f}\n"
+        "writes_per_s = {4:.2f}\nwrite_bytes = {5}\nreads_per_s = 5\nzipf = {6}\n"
+        "working_set = {7}\n",
+        set, 4 * static_cast<uint64_t>(std::max(2.0 * kClientPages, pages)), counts[set],
+        private_fraction, share(writes, set) * load * link_pages / counts[set], write_bytes, zipf,
+        working_set);
+  }
+  const int slowness = dice.one_of({1, 1, 10});
+  Draw draw{{.weather = {{outline.mbit, outline.mbit}, outline.round_trip},
+             .clients = {outline.guests * dice.scale(200us, 5ms), 1},
+             .slowness = slowness,
+             .seed = seed,
+             .warm_up = 200ms},
+            text};
+  ASSIGN_OR_RETURN(draw.drain.scenario, parse_scenario(draw.scenario, {1, seed}));
+  draw.conditions = fmt::format("mixed, on hosts {} times as slow: {}", slowness,
+                                describe(draw.drain, outline, load));
+  return draw;
+}
+
 Result<Draw> draw_any(uint64_t seed) {
   return seed % 3 == 0 ? draw_crowd(seed) : seed % 10 == 7 ? draw_giants(seed) : draw_drain(seed);
 }

@@ -25,6 +25,8 @@ Result<Draw> draw_drain(uint64_t seed);
 Result<Draw> draw_crowd(uint64_t seed);
 // A few large guests that write in bursts, with busy clients, on hosts that may be starved.
 Result<Draw> draw_giants(uint64_t seed);
+// A few large guests and some middling ones, among up to 300 small ones.
+Result<Draw> draw_mixed(uint64_t seed);
 // A crowd for every third seed, and giants for every tenth of the others.
 Result<Draw> draw_any(uint64_t seed);
 using Drawer = Result<Draw> (*)(uint64_t seed);

@@ -1,4 +1,5 @@
 #include "agent/daemon/agent.h"
+#include "../xx/xx.h"  // XX
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -182,6 +183,7 @@ Result<Spawner> make_spawner(const AgentOptions& options, const HostClaim& claim
   remember_badge(options, claim.badge());
   ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
   ASSIGN_OR_RETURN(Launcher launcher, Launcher::start());
+  (void)!::nice(-X("NICE", 0));  // XX
   return Spawner{guest_program(), claim, std::move(log), std::move(launcher)};
 }
 

@@ -1,4 +1,5 @@
 #include "migration/loan/borrower.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 
@@ -190,6 +191,7 @@ bool Borrower::pack_checkpoints(Message& message) {
   poll();
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;
+  const_cast<double&>(credit_pages) = std::max(credit_pages, X("LINE", 0) * 1.0 * line_.size());  // XX
   std::vector<std::unique_ptr<Vm::Stop>> stops;
   std::vector<GuestIndex> stopped;
   policy::Gathered gathered;

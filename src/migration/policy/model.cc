@@ -19,6 +19,12 @@ double share_left(const Situation& now, const Guests& guests) {
   return left_s > 0 ? left_s / (to_seconds(now.watched) + left_s) : 0;
 }
 
+// While the link mostly waits for the hosts, its rate shows by how much they are slower than the
+// prices say.
+double slowness(const Situation& now) {
+  return now.link.busy_share < 0.5 ? std::max(1.0, kAuditPagesPerS / now.link.pages_per_s) : 1;
+}
+
 bool outrun(const Situation& now) {
   return writes_of(now, now.guests.all()) > 2 * now.link.pages_per_s;
 }
@@ -87,7 +93,7 @@ bool loans_drag(const Situation& now, double frames) {
   const Duration saved = time_to_send(now, resent * frames) +
                          std::max<Duration>(time_to_audit(frames) - kDefaultMaxStall, 0s);
   const double lent = static_cast<double>(now.guests.size()) / 2;
-  return frames * lent * to_seconds(kLoanDrag) > to_seconds(saved + kTickInterval);
+  return frames * lent * slowness(now) * to_seconds(kLoanDrag) > to_seconds(saved + kTickInterval);
 }
 
 // What a second of its wait adds to the drain, for each page by which it would hold up the others.

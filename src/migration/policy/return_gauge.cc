@@ -50,6 +50,7 @@ void ReturnGauge::hear(const Sample& sample, Instant now) {
   if (const auto capacity = measure(full_arrivals_, sample.backlogged && !ramping)) {
     pages_per_s_ = *capacity;
     has_been_full_ = true;
+    filled_by_loans_ |= sample.lent_writes_per_s > 0;
   } else if (!has_been_full_ || !probing(now) ||
              !probe_stands_alone(pages_per_s_, probe_time(), sample.lent_writes_per_s)) {
     pages_per_s_ = std::max(pages_per_s_, at_least.value_or(0));
@@ -79,6 +80,10 @@ uint32_t ReturnGauge::probe(double writes_per_s, double there_pages_per_s, Insta
   if (!probing(now)) return 0;
   const double wanted = std::min(writes_per_s, std::max(there_pages_per_s, pages_per_s_));
   return static_cast<uint32_t>(std::ceil(kProbeGain * wanted * to_seconds(kTickInterval)));
+}
+
+void ReturnGauge::hasten_probe() {
+  if (std::exchange(filled_by_loans_, false)) probed_at_.reset();
 }
 
 ReturnFigures ReturnGauge::figures(double there_pages_per_s) const {

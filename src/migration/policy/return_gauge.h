@@ -29,6 +29,9 @@ class ReturnGauge {
 
   // Call it on every tick, with what all guests write. It gives the padding to ask for, in pages.
   uint32_t probe(double writes_per_s, double there_pages_per_s, Instant now);
+  // The next may come at once, if loans have set the figure. It may be their load on the hosts
+  // that it shows.
+  void hasten_probe();
 
   // Until the way back has been full, it is taken to be no slower than the way there.
   ReturnFigures figures(double there_pages_per_s) const;
@@ -55,6 +58,7 @@ class ReturnGauge {
   double before_probe_ = 0;  // What that was as the last probe began.
   int backoff_ = 1;
   bool has_been_full_ = false;
+  bool filled_by_loans_ = false;  // Since the last probe that was hastened.
 };
 
 }  // namespace caravan::policy

@@ -60,6 +60,19 @@ TEST_F(ReturnGaugeTest, ProbesBrieflyAndOnlyWhileMoreCouldBeUsed) {
   EXPECT_EQ(gauge_.probe(1e6, kThere, now_ + 2s), 600);
 }
 
+TEST_F(ReturnGaugeTest, HastensOneProbeOfAFigureThatLoansHaveSet) {
+  for (const double lent_writes_per_s : {0, 5000}) {
+    now_ += 1min;
+    ASSERT_GT(gauge_.probe(10'000, kThere, now_), 0);
+    sample_.lent_writes_per_s = lent_writes_per_s;
+    carry(500, true, 200ms);
+    gauge_.hasten_probe();
+    EXPECT_EQ(gauge_.probe(10'000, kThere, now_) > 0, lent_writes_per_s > 0);
+    gauge_.hasten_probe();
+    EXPECT_EQ(gauge_.probe(10'000, kThere, now_ + 200ms), 0);
+  }
+}
+
 TEST_F(ReturnGaugeTest, DoesNotProbeAWayBackThatIsAsFastAsTheWayThere) {
   carry(0.9 * kThere, true, 1s);
   EXPECT_EQ(gauge_.probe(1e6, kThere, now_), 0);

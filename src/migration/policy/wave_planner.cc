@@ -1,4 +1,5 @@
 #include "migration/policy/wave_planner.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 #include <limits>
@@ -78,6 +79,7 @@ void WavePlanner::choose_mode(const Situation& now) {
   const bool loans_fail = ladder_.step() == Step::kStop || now.clients_outrun_link;
   lends_ = loans(now) != Loans::kNone && !(loans_fail && can_stop(now));
   Mode mode = asked_;
+  if (X("STOP", 0)) lends_ = false;  // XX
   if (!lends_ || ladder_.step() > Step::kFree || now.clients_outrun_link ||
       (asked_ == Options::AUTO && (loans(now) < Loans::kLong || now.heavy))) {
     mode = Options::PRECOPY;
@@ -160,6 +162,12 @@ Guests WavePlanner::due(const Situation& now) {
   const bool copied =
       !wave_.empty() && (wave_.lacks_at_most(now, may_lack_) || wave_.converged(now));
   if (!copied && ready_.empty()) return {};
+  // A guest is better off at home than waiting its turn for the link, or for the hosts.
+  // Without a loan all stand still from the first on, so they go as fast as leases allow: thousands
+  // at once would hold the host's lock until those had run out.
+  const size_t most = lends_ ? kMostHandoversInATick : 16 * kMostHandoversInATick;
+  if (X("HAND", 0) && lends_) const_cast<size_t&>(most) = X("HAND", 0);  // XX
+  if (!copied && handovers_ >= most) return {};
   if (holds_back(now)) {
     wave_.add(std::exchange(ready_, {}));  // Their copy must be kept up.
     return {};
@@ -171,10 +179,7 @@ Guests WavePlanner::due(const Situation& now) {
     last_wave_left_ = last_wave_;
   }
 
-  // A guest is better off at home than waiting its turn for the link, or for the hosts.
-  // Without a loan all stand still from the first on, so they go as fast as leases allow: thousands
-  // at once would hold the host's lock until those had run out.
-  const size_t most = lends_ ? kMostHandoversInATick : 16 * kMostHandoversInATick;
+  if (!now.may_hand_over) return {};
   Guests due;
   double ahead = frames_of(now, lacking_);
   for (const GuestIndex guest : ready_) {
@@ -211,9 +216,13 @@ bool WavePlanner::must_converge(const Situation& now) const {
 
 // The commit needs every guest away at once, so nobody leaves for it before that can work. Once
 // they are leaving, only a loan that fails stops them: a crowd's handovers keep the hosts so busy
-// that the way back seems starved, and it would seem so for as long as half of them waited on loan.
+// that a lease comes late and the way back seems starved, and it would seem so for as long as half
+// of them waited on loan.
 bool WavePlanner::holds_back(const Situation& now) const {
-  if (!now.may_hand_over || (!lends_ && !can_stop(now))) return true;
+  const auto away = [](const GuestFigures& guest) { return guest.place == Place::kAway; };
+  const bool leaving = lends_ && last_wave_ && !ready_.empty();
+  if (!now.may_hand_over && !(leaving && std::ranges::any_of(now.guests, away))) return true;
+  if (!lends_ && !can_stop(now)) return true;
   if (!last_wave_) return false;
   const auto unfit = [](const GuestFigures& guest) {
     return guest.rests || guest.place == Place::kReturning;

@@ -169,6 +169,16 @@ TEST(WavePlanner, KeepsACrowdAtHomeOnceTheLinkProvesFasterThanItsLoansWouldAllow
   EXPECT_FALSE(loans_drag(now, 900'000));
 }
 
+TEST(WavePlanner, KeepsACrowdAtHomeIfItIsTheHostsThatMakeTheLinkSeemSlow) {
+  for (const auto& [busy_share, mode] : {std::pair(1.0, Options::RELAY), {0.3, Options::PRECOPY}}) {
+    Situation now = crowd(writing(80, 900), 900'000);
+    now.link = {1e5, busy_share};
+    WavePlanner planner = planner_for(Options::AUTO);
+    plan(planner, now);
+    EXPECT_EQ(planner.mode(), mode) << busy_share;
+  }
+}
+
 TEST(WavePlanner, KeepsGuestsAtHomeAndSlowsThemOnlyIfTheCopyLacksAProcessor) {
   const struct {
     const char* what;
@@ -363,6 +373,18 @@ TEST(WavePlanner, GoesOnHandingACrowdOverThoughThatMakesTheWayBackSeemStarved) {
   WavePlanner planner = planner_for(Options::PRECOPY);
   size_t away = plan(planner, now).size();
   now.back = {100};
+  for (int tick = 0; tick < 20; ++tick) away += plan(planner, now).size();
+  EXPECT_EQ(away, 1000U);
+}
+
+TEST(WavePlanner, GoesOnHandingACrowdOverAfterALeaseHasComeLate) {
+  Situation now = crowd(writing(5, 0), 100'000);
+  WavePlanner planner = planner_for(Options::PRECOPY);
+  size_t away = plan(planner, now).size();
+  now.back = {100};
+  now.may_hand_over = false;
+  EXPECT_EQ(plan(planner, now), Guests{});
+  now.may_hand_over = true;
   for (int tick = 0; tick < 20; ++tick) away += plan(planner, now).size();
   EXPECT_EQ(away, 1000U);
 }

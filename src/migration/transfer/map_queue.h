@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -12,11 +13,14 @@ namespace caravan {
 // stream that installed them itself would leave a fast link idle.
 class MapQueue {
  public:
+  // The maps of forks take a few bytes for each entry, and may have as much room as the tables.
+  explicit MapQueue(uint64_t table_entries)
+      : most_bytes_(std::max<uint64_t>(32 << 20, table_entries * sizeof(uint32_t))) {}
+
   // False if there is no room. The caller then installs it, which holds the source back.
   bool add(const wire::Map& map) {
-    constexpr size_t kMostBytes = 32 << 20;
     wire::Map copy = map;
-    if (bytes_ + copy.SpaceUsedLong() > kMostBytes) return false;
+    if (bytes_ + copy.SpaceUsedLong() > most_bytes_) return false;
     bytes_ += copy.SpaceUsedLong();
     stamps_.insert(map.stamp());
     waiting_[map.guest()].push_back(std::move(copy));
@@ -44,6 +48,7 @@ class MapQueue {
   const std::set<uint32_t>& stamps() const { return stamps_; }
 
  private:
+  const size_t most_bytes_;
   std::map<uint32_t, std::vector<wire::Map>> waiting_;  // By guest.
   std::set<uint32_t> stamps_;
   size_t bytes_ = 0;

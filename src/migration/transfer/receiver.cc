@@ -480,12 +480,12 @@ void Receiver::unseal(GuestIndex guest) {
   state.sealed = false;
   state.replaced.drop(state.replaced.size());
   state.unprotected_below = group_[guest]->memory().pages();
+  to_protect_.insert(guest);
 }
 
 bool Receiver::protect_some() {
-  const auto next = std::ranges::find_if(guests_, &Guest::unprotected_below);
-  if (next == guests_.end()) return false;
-  protect_slice(static_cast<GuestIndex>(next - guests_.begin()));
+  if (to_protect_.empty()) return false;
+  protect_slice(*to_protect_.begin());
   return true;
 }
 
@@ -493,6 +493,7 @@ void Receiver::protect_slice(GuestIndex guest) {
   uint32_t& below = state_of(guest).unprotected_below;
   const uint32_t count = std::min(below, kSliceEntries);
   below -= count;
+  if (below == 0) to_protect_.erase(guest);
   group_[guest]->memory().protect(PageNumber{below}, count);
 }
 
@@ -502,6 +503,7 @@ void Receiver::finish(GuestIndex guest) {
   state.finished = true;
   state.replaced.drop(state.replaced.size());
   state.unprotected_below = 0;
+  to_protect_.erase(guest);
 }
 
 void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page) {

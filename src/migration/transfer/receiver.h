@@ -170,6 +170,7 @@ class Receiver {
   // replacing it.
   SharedMutex presence_;
   std::deque<Guest> guests_;
+  std::set<GuestIndex> to_protect_;  // It needs the host's lock.
   std::atomic<uint64_t> pages_to_map_ = 0;
   std::atomic<uint64_t> shares_resent_ = 0;
 };

@@ -1,4 +1,5 @@
 #include "agent/daemon/native/native_platform.h"
+#include "../xx/xx.h"  // XX
 
 #include <thread>
 
@@ -21,6 +22,7 @@ void NativeLock::acquire(bool background) {
     if (!background) ++urgent_waiters_;
     const Instant give_up = Clock::now() + kSpin;
     while (!try_lock()) {
+      if (X("SPIN", 0) && Clock::now() > give_up - kSpin + X("SPIN", 0) * 1us) { mutex_.lock(); break; }  // XX
       if (Clock::now() < give_up) continue;
       mutex_.lock();
       break;
@@ -40,6 +42,7 @@ void NativeLock::lock_in_background() {
 }
 
 void NativeLock::unlock() {
+  { const long held = (Clock::now() - held_since_).count(); XT(held); xt_held.t -= held; if (held > 8000000 && xx::on()) fprintf(xx::log(), "H %s%d:%ld %ld\n", xx::tname().c_str(), getpid() % 10, held / 1000000, xx::ns()); }  // XX
   std::vector<Wake> wakes = std::exchange(wakes_, {});
   held_ = false;
   mutex_.unlock();

@@ -1,7 +1,9 @@
 #include "hypervisor/simulated/guest/process.h"
+#include "../xx/xx.h"  // XX
 
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -14,6 +16,7 @@
 
 #include "base/process.h"
 #include "base/socket.h"
+#include "base/units.h"
 #include "hypervisor/process/abi/doorbell.h"
 #include "hypervisor/process/abi/sweeper_watch.h"
 #include "hypervisor/simulated/guest/client_socket.h"
@@ -68,15 +71,21 @@ class EventLoop {
 
  private:
   // Late clients still need their redirect, and a whole group retires at once, so this takes a
-  // small share of a processor. Returns when to go on.
+  // small share of a processor. Only the pages go in slices. Each change to the mapping itself
+  // takes a lock of the arena's file, for which the agent would wait behind the whole group
+  // whenever it gives memory back. Returns when to go on.
   Instant let_go_of_arena(Instant now) {
+    constexpr size_t kSliceBytes = 8 * kMiB;
     constexpr Duration kTurn = 200us;
     constexpr Duration kRest = 1ms;
     constexpr Duration kTimeForClients = 200ms;  // Those of the whole group are sent on first.
     retired_at_ = std::min(retired_at_, now);
     if (now < retired_at_ + kTimeForClients) return retired_at_ + kTimeForClients;
     do {
-      if (!arena_->unmap_some()) arena_.reset();
+      const SharedFile& frames = arena_->frames_file();
+      const size_t bytes = std::min(kSliceBytes, frames.size() - bytes_let_go_);
+      ::madvise(frames.at(bytes_let_go_), bytes, MADV_DONTNEED);
+      if ((bytes_let_go_ += bytes) == frames.size()) arena_.reset();
     } while (arena_ && Clock::now() - now < kTurn);
     return now + kRest;
   }
@@ -182,6 +191,7 @@ class EventLoop {
   Instant none_waited_at_{};  // To be accepted.
   Instant accept_at_{};
   Instant retired_at_ = kNever;
+  size_t bytes_let_go_ = 0;              // Of the arena.
   std::map<int, ClientSocket> clients_;  // By socket.
   std::set<int> busy_;  // Those that may have something to do. Any other waits for an event.
 };
@@ -195,6 +205,7 @@ Status run_guest_process(const std::string& badge) {
   for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTSTP, SIGTTIN, SIGTTOU})
     std::signal(signal, SIG_IGN);
   allow_all_descriptors();
+  if (sched_param p{}; X("BATCH", 0)) sched_setscheduler(0, SCHED_BATCH, &p);  // XX
   // This makes ProcessHandle::dying quick. A limit of 0 would not stop a dump into a pipe.
   const rlimit no_core{1, 1};
   ::setrlimit(RLIMIT_CORE, &no_core);

@@ -1,6 +1,7 @@
 """A host shuts down with what a failed move has left there."""
 
 import os
+import shutil
 import signal
 
 import pytest
@@ -43,6 +44,26 @@ def test_the_only_copy_comes_back_in_quarantine_and_is_revived_with_its_writes(c
     writers.assert_nothing_lost()
     wait_until(lambda: not files(a), "the file to go")
     cluster.assert_no_leaks()
+
+
+def test_a_copy_on_an_old_disk_is_not_revived_again_unless_by_force(cluster, hosts, vm):
+    a, b = hosts
+    drain_until(cluster, "confirmed")
+    reboot(b)
+    wait_for_quarantine(a, vm)
+    shut_down(a)
+    old_disk = shutil.copytree(a.state_dir, cluster.directory / "old")
+    a.start()
+    revival = ("vm", "revive", vm, "--host", "a")
+    cluster.cli(*revival)
+
+    a.kill()
+    shutil.rmtree(a.state_dir)
+    old_disk.rename(a.state_dir)
+    a.start()
+    assert "has been revived since" in cluster.cli.error(*revival, expect=FAILED)
+    cluster.cli(*revival, "--force")
+    assert cluster.placement() == {("a", "running")}
 
 
 def test_a_copy_that_waits_for_a_silent_destination_is_saved_and_freed_by_its_word(

@@ -134,6 +134,14 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
     if (found->copy().uid() == copy.uid())
       request.set_known_epoch(std::max(request.known_epoch(), found->copy().epoch()));
   }
+  const bool only_on_disk = !chosen.vms().empty() && chosen.vms(0).pid() == 0;
+  if (!force && only_on_disk && record && record->uid() == copy.uid() &&
+      record->epoch() >= copy.epoch() + kRevivalLeap) {
+    return error(Code::kFailedPrecondition,
+                 "VM {} has been revived since this copy was written to disk, and may have run; "
+                 "use --force to go back to the copy",
+                 name);
+  }
   if (!force && !went_nowhere) {
     if (record && record->uid() == copy.uid() && record->epoch() >= chosen.copy().epoch())
       ranges.push_back(KeyRange::only(keys::vm(name)));

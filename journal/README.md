@@ -16,7 +16,7 @@ The independent checks, testers and reviews that the entries name were AI models
 
 | entry | subject |
 | --- | --- |
-| [drain-orders.md](drain-orders.md), [deadline-waves.md](deadline-waves.md), [rolls-without-a-spare.md](rolls-without-a-spare.md) | The agent owns a drain; a deadline as its legs; rolling a full site |
+| [drain-orders.md](drain-orders.md), [deadline-waves.md](deadline-waves.md), [deadline-crowds.md](deadline-crowds.md), [rolls-without-a-spare.md](rolls-without-a-spare.md) | The agent owns a drain; a deadline as its legs; rolling a full site |
 | [overload.md](overload.md) | How a crowded member keeps hosts from dialling the others, and gives none of them up |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
 | [where-the-time-goes.md](where-the-time-goes.md) | A drain at full size, beside the least that its hardware needs |
@@ -109,12 +109,14 @@ The independent checks, testers and reviews that the entries name were AI models
 | [crowd.md](crowd.md) | What each guest of a crowd costs |
 | [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
 | [slow-hosts.md](slow-hosts.md) | Three ways in which the planner took something else for a slow link, and 4,000 guests |
+| [four-thousand.md](four-thousand.md) | Where 4,000 guests spend their time, and the default on mixed hosts |
 | [streams.md](streams.md) | Streams without the host's lock |
 | [streams-without-locks.md](streams-without-locks.md) | Pins and first landings without a lock, huge pages in runs, and why streams own no blocks |
 | [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
 | [busy-pipelines.md](busy-pipelines.md), [loan-windows.md](loan-windows.md) | Clients at full rate: at rest, on loan and across a commit |
 | [lineage.md](lineage.md) | Private pages cross as differences from their template |
+| [busy-clients.md](busy-clients.md) | Which loans busy clients end, and what a lone client costs |
 | [more-bases.md](more-bases.md) | Differences from a fork's parent, the last sending and the last checkpoint, on real guests too |
 | [one-template-from-many.md](one-template-from-many.md) | Sources that bring one template at once |
 | [splits-in-batches.md](splits-in-batches.md) | Why guests that split fast lost work, with or without a drain |

@@ -48,10 +48,11 @@ A save resumes as a whole. To resume one clone by itself would give it copies of
 
 **To run guests while their pages follow was not built.** A file is known to be sound only once all of it has been read, which takes 30 s at full size, so no VM can both
 answer within 2 s and never run from a damaged file. The nearest promise is that no damaged *page* runs: a guest would wait at one, after it had taken writes and used its save up.
-That weakens P13. It also needs residents with absent pages, which the next agent would have to go on loading, and which could not be moved, cloned or saved meanwhile.
+That weakens P13. The time itself is within reach: on a quiet machine the index and the tables are ready 0.22 to 0.56 s into the load of 9 to 18 GiB. It also needs residents with absent pages, which the next agent would have to go on loading, and which could not be moved, cloned or saved meanwhile.
 
 **An agent that restarts is no reboot.** It used to resume the VMs of a host that had just been called safe to switch off, and use their save up. So the roster names the boot,
-and in that boot only an order or `--resume-after` resumes it. That holds only under systemd. Elsewhere a host's boot is no more than the end of its processes.
+and in that boot only an order or `--resume-after` resumes it. That held only under systemd at first, since elsewhere a host's boot may be no more than the end of its processes.
+There a save now leaves the sentinel that a roll uses for the same question, and the boot counts as the same only if the next agent finds that alive.
 
 ## Who orders a save
 
@@ -64,8 +65,27 @@ when waiting for a neighbour could not help, since a save is an outage.
 | The agent's own unit sends SIGPWR if systemd is `stopping` | Chosen. It needs no setting, and leaves no cordon, since nobody would lift it. |
 | To move VMs at a shutdown | Off by default, since neighbours share a battery. With `shutdown_deadline` the agent gives itself the order of `drain --to-disk --deadline`, and then saves whatever is left. |
 
-A host may not read the rules. So that order has the proviso that the fleet has never had any, and otherwise the registry refuses its first leg and all VMs are saved.
-A call that tells a host which of its VMs are bound would lift that. A copy in quarantine is not saved, since a file has no way to say that only a revival may run it.
+The VMs that a rule selects are [always saved](drain-orders.md#rules-at-a-shutdown).
+
+## What a failed move has left
+
+A shutdown saved only the host's own VMs, and so lost one whose only copy was in quarantine. It also lost a copy that waited for a silent destination, which is just what
+a power cut in the middle of a drain leaves. And a takeover that waited for the registry came before the save, without limit, so it cost the destination all its other VMs.
+
+| how the copy comes back | verdict |
+| --- | --- |
+| Loaded at the start, as if it had been adopted | Not built. It delays the host's own VMs, takes their memory, and still needs a stand-in when the load fails. |
+| As a `Saved` guest that is flagged as quarantined | Not built. The migration would not find it among its copies, and would report the VM as lost. |
+| As a `Quarantined` guest without memory, with the marks of its migration | Chosen. Listing, revival, discarding and the peer's word work as before. A revival makes it `Saved`, and it resumes as any save does. |
+
+- Such copies have a file of their own, written after the host's VMs. It may stay for days, and would otherwise keep the whole save on the disk.
+- A copy in a file is never taken back by itself, even if its destination has refused it, since the file may be from an old disk (P13).
+- **A copy whose commit no member settles is still not saved.** To put it in quarantine from outside was tried, and saved both copies. But the loan goes on over the link, and the
+  source crashed as it applied a checkpoint to the guest that the file had replaced. The protocol itself must first end the loan and give the copy up, as it does at a cancel.
+- A check found that such a file could be revived twice, and take its VM back in time unasked. A second revival now needs `--force`, as a second resume does.
+- Copies that are revived one by one no longer share anything but their template.
+- Damage to a file's pages shows only at the load, when the revival is on record already.
+- A copy with a disk is left out. Its disk comes back in quarantine by itself, without its memory.
 
 ## What the seeds found
 
@@ -80,7 +100,23 @@ A call that tells a host which of its VMs are bound would lift that. A copy in q
 ## Figures
 
 `bench/save` times a save and a resume, and then direct I/O of as many bytes on the same disk. The times include the command's start, or the agent's.
-**None was taken on a quiet machine, and they miss their goals.** These are three alternate runs of lumenfield at 1/32, which is 2.26 GiB, on 32 cores at a load of 165 to 316,
+These are of 004da969 on a quiet virtual machine with 32 cores, one run each:
+
+| lumenfield at | 1/8 | 1/8 | 1/4 | goal |
+| --- | --- | --- | --- | --- |
+| footprint, GiB | 9.0 | 9.0 | 17.9 | |
+| file over footprint | 1.007 | 1.006 | 1.024 | 1.02 |
+| save, and the disk's writing, s | 6.2, 7.5 | 6.3, 5.2 | 20.2, 15.0 | |
+| save over the disk | 0.82 | 1.23 | 1.34 | 1.15 |
+| of the save: before the stop, after it, and outside the writer, s | 2.8, 3.0, 0.4 | 2.6, 3.3, 0.4 | 18.0, 1.2, 0.9 | |
+| resume, and the disk's reading, s | 6.6, 6.2 | 4.3, 4.7 | 18.5, 8.5 | |
+| resume over the disk | 1.08 | 0.93 | 2.17 | 1.15 |
+| the dry run's error | -36% | -43% | -68% | 20% |
+
+That disk has no one speed. At 1/8 it took the first three quarters at 2.6 GB/s or more, and the last at 0.8 GB/s. The audit is not to blame, since at 1/4 it had twice the work
+and ended within 1.1 s. The dry run writes for a second, and so sees only the first speed.
+
+The figures before those were taken on a busy machine. These are three alternate runs of lumenfield at 1/32, which is 2.26 GiB, on 32 cores at a load of 165 to 316,
 and a disk of about 0.8 GB/s. The later build also has the receiver that lands pages without locks.
 
 | | 7906e56e | 13086727 | goal |
@@ -109,9 +145,12 @@ The agent logs its phases. In the best of those runs:
 | resume | index 182, prepare 113, tables and shares 1,099, the rest and the audit 5,109, processes 6 | 1,237: the agent's start and the registry | 2,937 |
 
 **What stands in the way.** The writing keeps up with the disk, and the rest of a save is outside it. A resume waits for processors: the kernel's clearing of huge pages is
-by far the largest item in its profile. Making those 500 ms ahead gained nothing, at 7.2-10.9 s against 7.7-11.4 s, and was dropped. The next step is a run on a quiet machine at 1/8 or more.
+by far the largest item in its profile. Making those 500 ms ahead gained nothing, at 7.2-10.9 s against 7.7-11.4 s, and was dropped. At 1/16 that clearing was 60% of the loaders' samples, at about 0.5 GB/s for each core.
+`bench/save` therefore now times the first touch of as much memory too.
 
 ## Metrics
+
+A rebalance took a host with saved VMs for an empty one, and filled the room that they need to resume. It now leaves such a host out. Other placement relies on the drain's cordon.
 
 `can_be_emptied` used to ask for one neighbour, so at 56% full it was 0 for every host, and its alert never ended. It now fills up to 16 neighbours with VMs of the mean size.
 The times are bytes over the rate of the last save or the largest recent migration, and a host without a migration borrows its site's slowest. A restart forgets those rates.

@@ -344,6 +344,7 @@ KEEP_ALL = {
     "to_disk_ledger": 92,
     "shutdown_ledger": 92,
     "busy_saves": 92,
+    "stranded_saves": 92,
     "roll_ledger": 93,
     "rebalance_ledger": 94,
     "upgrade_ledger": 95,

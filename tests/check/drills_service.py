@@ -7,13 +7,14 @@ import collections
 import concurrent.futures
 import functools
 import random
+import shutil
 import signal
 import time
 import types
 from time import monotonic as now
 
 from cluster import CAP_FRAMES, wait_for
-from drills_emptying import ORDER_FAULTS, leave_room, ledgers_on_a, rounds, running, strike
+from drills_emptying import ORDER_FAULTS, SECONDS, leave_room, ledgers_on_a, rounds, running, strike
 from plan import DESTINATION_POINTS, MODES, SOURCE_POINTS
 from record import HOSTS, Record
 
@@ -160,6 +161,45 @@ def shutdown_ledger(stage):
     return rounds(stage, one_shutdown, *KEYS)
 
 
+def one_stranded_save(stage, saw):
+    rng, cluster = stage.rng, stage.cluster
+    vm = stage.vm(clients=False)
+    assert stage.ask(vm.address, "SET", 0, "before") == "OK"
+    stage.hold_at(point := rng.choice(("confirming", "confirmed")), vm)
+    strike(stage, "power_off", "b")
+    if rng.random() < 0.5:
+        stage.heal()
+    for _ in range(rng.randint(1, 2)):
+        time.sleep(rng.choice((0, 1, 5)))
+        shut_down(stage, "a", saw, point=point)
+        stage.heal()
+    shutil.rmtree(cluster.scratch / "a.old")
+    cluster.back_up_folder("a")
+
+    def runs():
+        return running(stage) or stage.command("vm", "revive", vm.name, "--host", "a")["code"] == 0
+
+    wait_for(runs, 30, 1)
+    if take_stock(stage, [vm], saw):
+        address = stage.shown(vm)["address"]
+        saw["lost"] += [vm.name] * (stage.ask(address, "GET", 0) != "before")
+        assert stage.ask(address, "SET", 0, "since") == "OK"
+        strike(stage, "power_off", "a")
+        cluster.replace_folder("a", "old")
+        stage.heal()
+        if wait_for(runs, 3, 1):
+            saw["untrue"].append(f"{vm.name} runs again from an old disk, without --force")
+    stage.clear()
+
+
+def stranded_saves(stage):
+    """A destination dies as it confirms, and the source shuts down with the only copy."""
+    saw, until = collections.defaultdict(list), now() + SECONDS
+    while now() < until:
+        one_stranded_save(stage, saw)
+    return {key: saw[key] for key in ("lost", "executed", "disorder", "ends", *KEYS)}
+
+
 def one_roll(stage, saw):
     rng, asking, serviced = stage.rng, stage.cluster.scratch / "asking", []
     asking.mkdir(exist_ok=True)
@@ -288,4 +328,11 @@ def busy_saves(stage):
     return {key: saw[key] for key in ("lost", "executed", "disorder", "ends", *KEYS)}
 
 
-DRILLS = (busy_saves, to_disk_ledger, shutdown_ledger, roll_ledger, rebalance_ledger)
+DRILLS = (
+    busy_saves,
+    to_disk_ledger,
+    shutdown_ledger,
+    stranded_saves,
+    roll_ledger,
+    rebalance_ledger,
+)

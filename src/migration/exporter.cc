@@ -220,7 +220,11 @@ void Exporter::measure(policy::Staging staging) {
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
     if (figures.backlog == 0 && figures.place != policy::Place::kHome) sent_pages().forget(guest);
-    if (lent(guest)) continue;
+    if (lent(guest)) {
+      meters.requests.sample(meters.request_bytes, *watching_since_ + meters.time_away);
+      figures.requests_per_s = capped() ? 0 : meters.requests.per_second() / kPageBytes;
+      continue;
+    }
     meters.writes.sample(vm.memory().pages_dirtied(), now - meters.time_away);
     meters.resends.sample(sender_.backlog(guest).rejoined(), now - meters.time_away);
     figures.writes_per_s = meters.writes.per_second();
@@ -374,7 +378,11 @@ bool Exporter::may_send_noise(const Message& message) {
 // What can land while the destination builds its tables and starts the guests.
 policy::PageSources Exporter::early_pages(size_t room) {
   policy::PageSources sources;
-  if (policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS) return {};
+  const bool slow_to_start =
+      source_.terms().commit_each && group_.size() > policy::kBootBoundGuests;
+  if (!slow_to_start &&
+      policy::assumed_pages_per_s(bandwidth_bits_per_s()) < policy::kMapBoundPagesPerS)
+    return {};
   sources.emplace_back(policy::Shares{});
   const uint32_t mapped = copies_ahead_ ? sender_.guests_mapped() : 0;
   while (sent_early_ < mapped && pages_left(GuestIndex{sent_early_}) == 0) ++sent_early_;

@@ -136,7 +136,8 @@ def test_a_shutdown_that_has_time_moves_what_fits_and_saves_the_rest(cluster, ob
     cluster.add_host("b", memory="48MiB")  # About half of the VMs fit there.
     names = apply_herd(cluster, size="16MiB", private_fraction=0.5, writes_per_s=0)
     if obstacle == "a rule":
-        cluster.cli("vm", "label", "web-0", "role=till")
+        for name in names[:-2]:
+            cluster.cli("vm", "label", name, "role=till")
         cluster.cli("rule", "create", "tills", "--stay", "role=till")
     with Writers(cluster, names) as writers:
         if obstacle == "no member":
@@ -145,7 +146,10 @@ def test_a_shutdown_that_has_time_moves_what_fits_and_saves_the_rest(cluster, ob
         if obstacle == "no member":
             cluster.etcd.start()
         a.start()
-        wait_for(cluster, *((host, "running") for host in ("a" if obstacle else "ab")))
+        hosts = "a" if obstacle == "no member" else "ab"
+        wait_for(cluster, *((host, "running") for host in hosts))
+        if obstacle == "a rule":
+            assert [name for name, vm in cluster.vms().items() if vm["host"] == "b"] == names[-2:]
         writers.wait_for_answers()
     writers.assert_nothing_lost()
     assert a.show()["state"] == "ready"
@@ -236,3 +240,15 @@ def test_a_save_of_0_3_0_resumes(cluster):
         guest = GuestClient(vms[name]["address"])
         assert (guest("GETRANGE", 0, 0, 3), guest("GETRANGE", 9, 0, 5)) == (b"kept", b"page 9")
     assert root("host", "show", "a")["frames_used"] < 48
+
+
+def test_an_agent_that_restarts_leaves_a_host_safe_to_switch_off(cluster, herd):
+    a = cluster.hosts["a"]
+    cluster.cli("drain", "a", "--to-disk")
+    for ending in (signal.SIGKILL, signal.SIGTERM):
+        a.kill_agent(ending)
+        a.start()  # It listens only once every save that is due has resumed.
+        assert cluster.placement() == {("a", "saved")}
+    a.kill()
+    a.start()
+    assert cluster.placement() == {("a", "running")}

@@ -11,10 +11,15 @@ gave [tests/check](../tests/check/README.md) drills for them. Its verdicts are m
 | 004da969 | shutdowns with `shutdown_deadline` | 25 | 225 | 330 | none |
 | 004da969 | 114 joins on 62 tokens, and certificates that last 80 s | 1 | 22 | 20 | none |
 | 004da969 | deadlines and splits | 1 | 33 | 12 | none |
+| the branch that saves copies in quarantine | shutdowns in mid-drain | 4 | 30 | 49 | none |
+| the same | shutdowns with the only copy in quarantine | 2 | 12 | 52 | a second revival from an old disk |
+| the same, with its mend | the same | 2 | 17 | 72 | none |
 
 The large guests acknowledged 350,000 writes of the ledgers. Their worst stall in a drain was 0.1 to 1.5 s, faults and the busy machine included.
 
-The first seven trials of shutdowns are not counted. They passed, but no shutdown had moved a VM, since the trial's cluster had a rule. The drill now stops short if nothing moves.
+The first seven trials of shutdowns are not counted. They passed, but no shutdown had moved a VM, since the trial's cluster had a rule, and any rule then stopped that. The drill now stops short if nothing moves.
+
+A saved copy in quarantine could be revived a second time from an old disk without `--force`, which took its VM back in time without a word. That was mended before any release had it.
 
 ## What staging by hand found
 

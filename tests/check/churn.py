@@ -189,8 +189,7 @@ class Churn:
         self.restoring, self.frozen = False, set()
         cluster.must("template", "create", "web", "--host", "a", "--size", "1MiB")
         cluster.must("template", "copy", "web", "--to", "b")
-        if "shutdown_deadline" not in plan["settings"]:  # After any rule, that moves nothing.
-            cluster.must("rule", "create", "pair", "--apart", "role=x")
+        cluster.must("rule", "create", "pair", "--apart", "role=x")
         self.revocable = [f"leaver{number}" for number in range(4)]
         cluster.must("certs", "issue", cluster.certs, "--operator", *self.revocable)
         cluster.must("certs", "issue", cluster.certs, "--viewer", "noc")

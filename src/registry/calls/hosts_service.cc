@@ -1,10 +1,13 @@
 #include "registry/calls/hosts_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/notifier.h"
 #include "base/threads.h"
 #include "proto/calls.grpc.pb.h"
 #include "registry/calls/host_calls.h"
 #include "registry/calls/presence.h"
+#include "registry/calls/pulse_port.h"
 #include "registry/calls/server.h"
 #include "registry/calls/write_budget.h"
 #include "registry/records/clones.h"
@@ -31,6 +34,14 @@ class HostsService final : public calls::Hosts::WithRawMethod_Call<calls::Hosts:
  public:
   explicit HostsService(RegistryServer& server) : server_(server) {}
   ~HostsService() override { ending_.close(); }
+
+  void hear_pulses_at(Endpoint address) {
+    if (Result<Fd> port = open_pulse_port(address); port.ok()) {
+      hearing_ = hear_pulses(*std::move(port), presence_.pulses());
+    } else {
+      spdlog::warn("{}; dead hosts may be noticed late", message_of(port.status()));
+    }
+  }
 
   void take(const std::shared_ptr<HeldCall>& call) {
     const auto incoming = std::make_shared<Incoming>(Incoming{.call = call});
@@ -138,6 +149,7 @@ class HostsService final : public calls::Hosts::WithRawMethod_Call<calls::Hosts:
   // By rank. A host whose call waits sends no heartbeat, so no wait may reach kLongestSilence.
   std::array<CallQueue, 4> queues_ = {CallQueue(96, 1500ms), CallQueue(128, kAliveInterval),
                                       CallQueue(96, 4s), CallQueue(128, 4s)};
+  std::jthread hearing_;
   Notifier ending_;
   std::jthread ticking_ = own_thread([this] {
     for (Instant due = Clock::now(); ending_.wait(due - Clock::now());) {
@@ -149,25 +161,27 @@ class HostsService final : public calls::Hosts::WithRawMethod_Call<calls::Hosts:
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> make_hosts_service(RegistryServer& server, HeldMethod& method) {
+std::unique_ptr<grpc::Service> make_hosts_service(RegistryServer& server, HeldMethod& method, std::function<void(Endpoint)>& listening) {
   auto service = std::make_unique<HostsService>(server);
   method = {kMethod, std::bind_front(&HostsService::RequestCall, service.get()),
             std::bind_front(&HostsService::take, service.get())};
+  listening = std::bind_front(&HostsService::hear_pulses_at, service.get());
   return service;
 }
 
 Result<HostRegistry::Channel> connect_as_host(std::string_view comma_separated_urls,
-                                              const Security& security, uint64_t first_member) {
+                                              const Security& security, uint64_t host) {
   ASSIGN_OR_RETURN(auto parsed, EtcdMembers::parse(comma_separated_urls, security));
-  parsed->prefer(first_member);
+  parsed->prefer(host);
   const std::shared_ptr<EtcdMembers> members = std::move(parsed);
   const auto beats = std::make_shared<std::atomic<uint64_t>>(0);
   // Every few minutes. Otherwise whichever member was the last to fail would have no hosts.
   const uint64_t goes_home_every = 80 + to_range(fresh_seed(), 80);
-  return [=](const calls::Request& request) -> Result<calls::Answer> {
+  const auto pulsing = std::make_shared<std::jthread>(send_pulses(host, members->addresses()));
+  return [members, beats, goes_home_every, host, pulsing](const calls::Request& request) -> Result<calls::Answer> {
     calls::Answer answer;
     const size_t usual = members->preferred();
-    if (request.has_sync() && ++*beats % goes_home_every == 0) members->prefer(first_member);
+    if (request.has_sync() && ++*beats % goes_home_every == 0) members->prefer(host);
     RETURN_IF_ERROR(members->call(kMethod, request, answer,
                                   /*urgent=*/request.has_commit(),
                                   /*redial=*/request.has_sync()));

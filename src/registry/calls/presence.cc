@@ -58,7 +58,7 @@ bool Presence::is_current(Instant now) const {
 }
 
 void Presence::note_life(Host& host) {
-  const Instant now = now_();
+  const Instant now = host.shown_at = now_();
   if (now - std::exchange(host.heard_at, now) <= kMissed || !host.keeper) return;
   returns_.push_back(now);
   if (returns_.size() > kSmallestCrowd) returns_.pop_front();
@@ -263,18 +263,42 @@ void Presence::note_roster(const std::string& edition) {
   }
 }
 
+// Those whose pulses used to arrive, and have been missing for too long.
+std::set<std::string> Presence::without_pulse(Instant now) {
+  size_t pulsing = 0;
+  std::map<std::string, Instant> stopped;
+  for (const auto& [name, host] : hosts_) {
+    if (!host.keeper) continue;
+    const Instant pulsed_at = pulses_.latest(hash_text(name));
+    // If a host has long outlived its pulses, something blocks them.
+    if (pulsed_at == Instant() || host.heard_at - pulsed_at > 2 * kLongestSilence) continue;
+    ++pulsing;
+    if (now - pulsed_at > Pulses::kGap)
+      stopped[name] = std::max({pulsed_at, host.shown_at, listening_since_});
+  }
+  if (stopped.size() > std::max(kSmallestCrowd, pulsing / 10)) deaf_at_ = now;
+  const bool hears = now - std::max(deaf_at_, pulses_.lossy_at()) >= kLongestSilence;
+  std::set<std::string> names;
+  for (const auto& [name, since] : stopped) {
+    if (now - since >= (hears ? kLongestSilence : kCrowdsSilence)) names.insert(name);
+  }
+  return names;
+}
+
 std::vector<Transaction> Presence::give_up_silent() {
   const Instant now = now_();
   if (!is_current(now)) doubted_at_ = listening_since_ = now;
   ticked_at_ = now;
   count_ = hosts_.size();
 
+  std::set<std::string> silent = without_pulse(now);
   size_t minded = 0;
   std::vector<std::string> missed;
   for (auto& [name, host] : hosts_) {
     if (!host.keeper) continue;
     if (host.keeper != id_ && keepers_.contains(*host.keeper)) {
       host.heard_at = now;
+      silent.erase(name);
       continue;
     }
     ++minded;
@@ -297,10 +321,12 @@ std::vector<Transaction> Presence::give_up_silent() {
   const Duration limit = !awaits_a_crowd ? kLongestSilence
                          : returning     ? kReturningCrowdsSilence
                                          : kCrowdsSilence;
-  std::vector<Transaction> erasures;
   for (const std::string& name : missed) {
+    if (now - std::max(hosts_[name].heard_at, listening_since_) >= limit) silent.insert(name);
+  }
+  std::vector<Transaction> erasures;
+  for (const std::string& name : silent) {
     Host& host = hosts_[name];
-    if (now - std::max(host.heard_at, listening_since_) < limit) continue;
     ++host.lapses;
     host.forget_answer();
     const std::string key = keys::alive(name);

@@ -122,6 +122,12 @@ Result<EtcdMembers::Target> EtcdMembers::target_of(const std::string& url) {
   return Target{*target, tls};
 }
 
+std::vector<HostPort> EtcdMembers::addresses() const {
+  std::vector<HostPort> all(targets_.size());
+  std::ranges::transform(targets_, all.begin(), &Target::address);
+  return all;
+}
+
 EtcdMembers::Channels EtcdMembers::channels() {
   const MutexLock lock(mutex_);
   const auto latest = security_ ? security_->credentials() : nullptr;

@@ -28,6 +28,7 @@ class EtcdMembers {
 
   void prefer(uint64_t member) { preferred_ = member % targets_.size(); }
   size_t preferred() const { return preferred_; }
+  std::vector<HostPort> addresses() const;
 
   // Starts with the member that answered last. Silence cannot tell a slow member from a frozen one,
   // so after a while the next is asked as well, and the first answer counts: a request may run more

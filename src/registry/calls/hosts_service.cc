@@ -5,9 +5,9 @@
 #include "base/notifier.h"
 #include "base/threads.h"
 #include "proto/calls.grpc.pb.h"
+#include "registry/calls/beacon_port.h"
 #include "registry/calls/host_calls.h"
 #include "registry/calls/presence.h"
-#include "registry/calls/pulse_port.h"
 #include "registry/calls/server.h"
 #include "registry/calls/write_budget.h"
 #include "registry/records/clones.h"
@@ -35,9 +35,9 @@ class HostsService final : public calls::Hosts::WithRawMethod_Call<calls::Hosts:
   explicit HostsService(RegistryServer& server) : server_(server) {}
   ~HostsService() override { ending_.close(); }
 
-  void hear_pulses_at(Endpoint address) {
-    if (Result<Fd> port = open_pulse_port(address); port.ok()) {
-      hearing_ = hear_pulses(*std::move(port), presence_.pulses());
+  void hear_beacons_at(Endpoint address) {
+    if (Result<Fd> port = open_beacon_port(address); port.ok()) {
+      hearing_ = hear_beacons(*std::move(port), presence_.beacons());
     } else {
       spdlog::warn("{}; dead hosts may be noticed late", message_of(port.status()));
     }
@@ -161,11 +161,12 @@ class HostsService final : public calls::Hosts::WithRawMethod_Call<calls::Hosts:
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> make_hosts_service(RegistryServer& server, HeldMethod& method, std::function<void(Endpoint)>& listening) {
+std::unique_ptr<grpc::Service> make_hosts_service(RegistryServer& server, HeldMethod& method,
+                                                  std::function<void(Endpoint)>& listening) {
   auto service = std::make_unique<HostsService>(server);
   method = {kMethod, std::bind_front(&HostsService::RequestCall, service.get()),
             std::bind_front(&HostsService::take, service.get())};
-  listening = std::bind_front(&HostsService::hear_pulses_at, service.get());
+  listening = std::bind_front(&HostsService::hear_beacons_at, service.get());
   return service;
 }
 
@@ -177,8 +178,9 @@ Result<HostRegistry::Channel> connect_as_host(std::string_view comma_separated_u
   const auto beats = std::make_shared<std::atomic<uint64_t>>(0);
   // Every few minutes. Otherwise whichever member was the last to fail would have no hosts.
   const uint64_t goes_home_every = 80 + to_range(fresh_seed(), 80);
-  const auto pulsing = std::make_shared<std::jthread>(send_pulses(host, members->addresses()));
-  return [members, beats, goes_home_every, host, pulsing](const calls::Request& request) -> Result<calls::Answer> {
+  const auto sending = std::make_shared<std::jthread>(send_beacons(host, members->addresses()));
+  return [members, beats, goes_home_every, host,
+          sending](const calls::Request& request) -> Result<calls::Answer> {
     calls::Answer answer;
     const size_t usual = members->preferred();
     if (request.has_sync() && ++*beats % goes_home_every == 0) members->prefer(host);

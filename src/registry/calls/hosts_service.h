@@ -25,7 +25,7 @@ std::unique_ptr<grpc::Service> make_hosts_service(RegistryServer& server, HeldMe
 
 // This only checks the URLs; connections are made when they are needed. `host` is the `hash_text`
 // of its name. Calls begin at that member, modulo their number, so that a fleet spreads over them.
-// The host's pulses (pulses.h) are sent for as long as the channel is kept.
+// The host's beacons (beacons.h) are sent for as long as the channel is kept.
 Result<HostRegistry::Channel> connect_as_host(std::string_view comma_separated_urls,
                                               const Security& security, uint64_t host);
 

@@ -263,21 +263,21 @@ void Presence::note_roster(const std::string& edition) {
   }
 }
 
-// Those whose pulses used to arrive, and have been missing for too long.
-std::set<std::string> Presence::without_pulse(Instant now) {
-  size_t pulsing = 0;
+// Those whose beacons used to arrive, and have been missing for too long.
+std::set<std::string> Presence::without_beacon(Instant now) {
+  size_t sending = 0;
   std::map<std::string, Instant> stopped;
   for (const auto& [name, host] : hosts_) {
     if (!host.keeper) continue;
-    const Instant pulsed_at = pulses_.latest(hash_text(name));
-    // If a host has long outlived its pulses, something blocks them.
-    if (pulsed_at == Instant() || host.heard_at - pulsed_at > 2 * kLongestSilence) continue;
-    ++pulsing;
-    if (now - pulsed_at > Pulses::kGap)
-      stopped[name] = std::max({pulsed_at, host.shown_at, listening_since_});
+    const Instant beacon_at = beacons_.latest(hash_text(name));
+    // If a host has long outlived its beacons, something blocks them.
+    if (beacon_at == Instant() || host.heard_at - beacon_at > 2 * kLongestSilence) continue;
+    ++sending;
+    if (now - beacon_at > Beacons::kGap)
+      stopped[name] = std::max({beacon_at, host.shown_at, listening_since_});
   }
-  if (stopped.size() > std::max(kSmallestCrowd, pulsing / 10)) deaf_at_ = now;
-  const bool hears = now - std::max(deaf_at_, pulses_.lossy_at()) >= kLongestSilence;
+  if (stopped.size() > std::max(kSmallestCrowd, sending / 10)) deaf_at_ = now;
+  const bool hears = now - std::max(deaf_at_, beacons_.lossy_at()) >= kLongestSilence;
   std::set<std::string> names;
   for (const auto& [name, since] : stopped) {
     if (now - since >= (hears ? kLongestSilence : kCrowdsSilence)) names.insert(name);
@@ -291,7 +291,7 @@ std::vector<Transaction> Presence::give_up_silent() {
   ticked_at_ = now;
   count_ = hosts_.size();
 
-  std::set<std::string> silent = without_pulse(now);
+  std::set<std::string> silent = without_beacon(now);
   size_t minded = 0;
   std::vector<std::string> missed;
   for (auto& [name, host] : hosts_) {

@@ -17,7 +17,7 @@
 
 #include "base/mutex.h"
 #include "proto/calls.pb.h"
-#include "registry/calls/pulses.h"
+#include "registry/calls/beacons.h"
 #include "registry/store/store.h"
 
 namespace caravan {
@@ -28,7 +28,7 @@ class Presence {
   static constexpr Duration kTickInterval = 500ms;
   // Many hosts that fall silent together get so long, if the member has cause to doubt its hearing.
   static constexpr Duration kCrowdsSilence = 30s;
-  // Or up to so long, while they keep coming back. Neither helps a host whose pulses have ended.
+  // Or up to so long, while they keep coming back. Neither helps a host whose beacons have ended.
   static constexpr Duration kReturningCrowdsSilence = 5min;
   static constexpr Duration kOldestFigures = 10s;  // That etcd has of a host that is heard.
 
@@ -47,7 +47,7 @@ class Presence {
                              const Answerer& afresh);  // Both.
   // This member keeps the host waiting for a call, so its silence until now does not count.
   void excuse(const std::string& name);
-  Pulses& pulses() { return pulses_; }
+  Beacons& beacons() { return beacons_; }
   size_t count_hosts() const { return count_; }  // At the last tick.
   // Learns what has changed in etcd, and gives up the silent. One thread calls it, at intervals.
   Status tick();
@@ -61,7 +61,7 @@ class Presence {
 
     std::optional<std::string> keeper;  // Its id, if etcd has the host alive.
     Instant heard_at{};                 // Or when its silence began to be this member's business.
-    Instant shown_at{};  // Its last sign of life here, whoever its keeper was.
+    Instant shown_at{};                 // Its last sign of life here, whoever its keeper was.
     uint64_t lapses = 0;                // Is in the key's value, so a return voids a late erasure.
     std::pair<uint64_t, uint64_t> latest;  // An incarnation, and its highest sequence number.
 
@@ -88,14 +88,14 @@ class Presence {
   void note_ring(const std::string& name, const Write& change) REQUIRES(mutex_);
   void note_roster(const std::string& edition) REQUIRES(mutex_);
   bool needs_neighbours(const Host& host, const calls::Request& request) const REQUIRES(mutex_);
-  std::set<std::string> without_pulse(Instant now) REQUIRES(mutex_);
+  std::set<std::string> without_beacon(Instant now) REQUIRES(mutex_);
   std::vector<Transaction> give_up_silent() REQUIRES(mutex_);
   void add_drift(std::vector<Transaction>& writes) REQUIRES(mutex_);
 
   const std::shared_ptr<Store> store_;
   const std::string id_;
   const std::function<Instant()> now_;
-  Pulses pulses_;
+  Beacons beacons_;
 
   Mutex mutex_;
   std::map<std::string, Host> hosts_ GUARDED_BY(mutex_);
@@ -110,7 +110,7 @@ class Presence {
   Instant listening_since_ GUARDED_BY(mutex_){};
   // When it last stood still, was busy, took on another's hosts, or saw a host start or return.
   Instant doubted_at_ GUARDED_BY(mutex_){};
-  Instant deaf_at_ GUARDED_BY(mutex_){};  // When it last lacked the pulses of a crowd.
+  Instant deaf_at_ GUARDED_BY(mutex_){};  // When it last lacked the beacons of a crowd.
   Instant crowd_missed_at_ GUARDED_BY(mutex_){};
   std::deque<Instant> returns_ GUARDED_BY(mutex_);  // The latest few, of hosts that were missed.
   double moves_ GUARDED_BY(mutex_) =

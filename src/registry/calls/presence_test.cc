@@ -51,9 +51,9 @@ class PresenceTest : public testing::Test {
       for (const int member : {0, 1}) {
         if (still_.contains(member)) continue;
         members_.at(member)->tick().IgnoreError();
-        if (now_.time_since_epoch() % Pulses::kInterval != 0s) continue;
-        for (const std::string& host : pulsing_)
-          members_.at(member)->pulses().hear(hash_text(host), now_);
+        if (now_.time_since_epoch() % Beacons::kInterval != 0s) continue;
+        for (const std::string& host : sending_)
+          members_.at(member)->beacons().hear(hash_text(host), now_);
       }
       for (const auto& [host, member] : member_of_) {
         ASSERT_TRUE(alive(host)) << host;
@@ -74,7 +74,7 @@ class PresenceTest : public testing::Test {
   Registry registry_{memory_};
   std::array<std::unique_ptr<Presence>, 2> members_ = {new_member(), new_member()};
   std::set<int> still_;
-  std::set<std::string> pulsing_;
+  std::set<std::string> sending_;
   std::map<std::string, calls::Request> requests_;
   std::map<std::string, int> member_of_;
 };
@@ -300,7 +300,7 @@ TEST_F(PresenceTest, TheLastOfALostMembersHostsIsAwaitedThoughTheRestMovedAtOnce
   EXPECT_FALSE(alive("h0"));
 }
 
-// 200 hosts with pulses. None has been heard for a while, and they come back slowly.
+// 200 hosts with beacons. None has been heard for a while, and they come back slowly.
 class ReturningCrowd : public PresenceTest {
  protected:
   static constexpr int kHosts = 200;
@@ -308,7 +308,7 @@ class ReturningCrowd : public PresenceTest {
   ReturningCrowd() {
     for (int i = 0; i < kHosts; ++i) {
       start(name(i));
-      pulsing_.insert(name(i));
+      sending_.insert(name(i));
     }
     pass(6s);
     member_of_.clear();
@@ -320,10 +320,10 @@ class ReturningCrowd : public PresenceTest {
   void come_back_for(Duration time) {
     for (const Instant end = now_ + time; now_ < end; pass(500ms)) member_of_[name(--away_)] = 0;
   }
-  void set_pulses(int first, int end, bool arrive) {
+  void set_beacons(int first, int end, bool arrive) {
     for (int i = first; i < end; ++i) {
-      pulsing_.erase(name(i));
-      if (arrive) pulsing_.insert(name(i));
+      sending_.erase(name(i));
+      if (arrive) sending_.insert(name(i));
     }
   }
   int given_up() {
@@ -334,7 +334,7 @@ class ReturningCrowd : public PresenceTest {
 };
 
 TEST_F(ReturningCrowd, ItsDeadAreGivenUpAfterFiveSecondsAndNobodyElse) {
-  set_pulses(0, 10, false);
+  set_beacons(0, 10, false);
   come_back_for(kLongestSilence - 500ms);
   EXPECT_EQ(given_up(), 0);
   come_back_for(500ms);
@@ -344,56 +344,56 @@ TEST_F(ReturningCrowd, ItsDeadAreGivenUpAfterFiveSecondsAndNobodyElse) {
 }
 
 TEST_F(ReturningCrowd, IfOverATenthOfItDiesThoseGetHalfAMinute) {
-  set_pulses(0, 50, false);
+  set_beacons(0, 50, false);
   come_back_for(Presence::kCrowdsSilence - 500ms);
   EXPECT_EQ(given_up(), 0);
   come_back_for(500ms);
   EXPECT_EQ(given_up(), 50);
 }
 
-TEST_F(ReturningCrowd, AMemberThatWasDeafWaitsForTheLastPulsesToReturn) {
-  set_pulses(0, kHosts, false);
+TEST_F(ReturningCrowd, AMemberThatWasDeafWaitsForTheLastBeaconsToReturn) {
+  set_beacons(0, kHosts, false);
   come_back_for(10s);
-  set_pulses(5, kHosts, true);
+  set_beacons(5, kHosts, true);
   come_back_for(3s);
-  set_pulses(0, 5, true);
+  set_beacons(0, 5, true);
   come_back_for(10s);
   EXPECT_EQ(given_up(), 0);
 }
 
-TEST_F(ReturningCrowd, NobodyIsGivenUpForPulsesThatALossyLinkDrops) {
+TEST_F(ReturningCrowd, NobodyIsGivenUpForBeaconsThatALossyLinkDrops) {
   // Each second, five hosts begin to lose three in a row. After a while h0 loses twenty.
   for (int second = 0; second < 30; ++second) {
-    set_pulses(0, kHosts, true);
-    set_pulses(5 * std::max(0, second - 2), 5 * second + 5, false);
-    set_pulses(0, 1, second < 10);
+    set_beacons(0, kHosts, true);
+    set_beacons(5 * std::max(0, second - 2), 5 * second + 5, false);
+    set_beacons(0, 1, second < 10);
     come_back_for(1s);
   }
   EXPECT_EQ(given_up(), 0);
 }
 
-TEST_F(PresenceTest, AHostWhosePulsesAreBlockedIsAwaitedWithItsCrowd) {
+TEST_F(PresenceTest, AHostWhoseBeaconsAreBlockedIsAwaitedWithItsCrowd) {
   for (int i = 0; i < 100; ++i) start(fmt::format("h{}", i));
-  pulsing_ = {"h0"};
+  sending_ = {"h0"};
   pass(6s);
-  pulsing_.clear();
+  sending_.clear();
   pass(12s);
   member_of_.clear();
   pass(20s);
   EXPECT_TRUE(alive("h0"));
 }
 
-TEST_F(OneHostsPresence, PulsesKeepNoHostAlive) {
-  pulsing_ = {"a"};
+TEST_F(OneHostsPresence, BeaconsKeepNoHostAlive) {
+  sending_ = {"a"};
   member_of_.clear();
   pass(kLongestSilence);
   EXPECT_FALSE(alive("a"));
 }
 
-TEST_F(OneHostsPresence, AHostWithPulsesThatDiesWithItsKeeperGetsOnlyFiveSeconds) {
-  pulsing_ = {"a"};
+TEST_F(OneHostsPresence, AHostWithBeaconsThatDiesWithItsKeeperGetsOnlyFiveSeconds) {
+  sending_ = {"a"};
   pass(3s);
-  pulsing_.clear();
+  sending_.clear();
   member_of_.clear();
   still_ = {0};
   pass(kLongestSilence - 500ms);
@@ -402,11 +402,11 @@ TEST_F(OneHostsPresence, AHostWithPulsesThatDiesWithItsKeeperGetsOnlyFiveSeconds
   EXPECT_FALSE(alive("a"));
 }
 
-TEST_F(OneHostsPresence, AMemberThatMissesAHostsPulsesLeavesItToItsKeeper) {
+TEST_F(OneHostsPresence, AMemberThatMissesAHostsBeaconsLeavesItToItsKeeper) {
   member_of_["a"] = 1;
-  pulsing_ = {"a"};
+  sending_ = {"a"};
   pass(6s);
-  pulsing_.clear();
+  sending_.clear();
   pass(20s);
 }
 

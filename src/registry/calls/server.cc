@@ -37,7 +37,7 @@ RegistryServer::RegistryServer(std::shared_ptr<Store> store, Security security, 
       hooks_(std::move(hooks)),
       lookout_(store_, security_) {
   add(make_keys_service(*this, hooks_));
-  add(make_hosts_service(*this, hosts_method_, hear_pulses_at_));
+  add(make_hosts_service(*this, hosts_method_, hear_beacons_at_));
 }
 
 RegistryServer::~RegistryServer() = default;
@@ -51,7 +51,7 @@ Status RegistryServer::listen(Endpoint address) {
   for (const auto& service : services_) services.push_back(service.get());
   ASSIGN_OR_RETURN(api_, ApiServer::start_for_all(address, security_, services, kMostNewcomers,
                                                   kNewcomersPatience, hosts_method_));
-  hear_pulses_at_(api_->address());
+  hear_beacons_at_(api_->address());
   listening_ = true;
   if (security_)
     reloading_ =

@@ -100,7 +100,7 @@ class RegistryServer {
   std::atomic<uint64_t> calls_ = 0;
   std::vector<std::unique_ptr<grpc::Service>> services_;
   HeldMethod hosts_method_;
-  std::function<void(Endpoint)> hear_pulses_at_;
+  std::function<void(Endpoint)> hear_beacons_at_;
   std::unique_ptr<ApiServer> api_;
   std::jthread reloading_;
 };

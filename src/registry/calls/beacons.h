@@ -1,10 +1,11 @@
 #pragma once
 
 // An agent that waits in a queue of thousands of handshakes sends no heartbeat, just as a dead one
-// does. So each also sends every member a *pulse*: a datagram that names its host, and needs no
-// connection and no answer. journal/pulses.md has the design.
+// does. So each also sends every member a *beacon*: a datagram that names its host, and needs no
+// connection and no answer. journal/beacons.md has the design.
 //
-// Anybody can forge one. So a pulse never keeps a host alive, and only the end of its pulses counts.
+// Anybody can forge one. So a beacon never keeps a host alive, and only the end of its beacons
+// counts.
 
 #include <cstdint>
 #include <deque>
@@ -16,7 +17,7 @@
 namespace caravan {
 
 // What one member has had of them. A host is the `hash_text` of its name. Thread-safe.
-class Pulses {
+class Beacons {
  public:
   static constexpr Duration kInterval = 1s;  // At most.
   static constexpr Duration kGap = 3500ms;   // Three in a row are missing.
@@ -24,7 +25,7 @@ class Pulses {
   // It is dropped unless `latest` has been asked about that host.
   void hear(uint64_t host, Instant now);
   Instant latest(uint64_t host);  // Zero if there has been none.
-  // When many hosts last turned out to be alive after a gap, so that pulses may be getting lost.
+  // When many hosts last turned out to be alive after a gap, so that beacons may be getting lost.
   Instant lossy_at() const;
 
  private:

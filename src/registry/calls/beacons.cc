@@ -1,4 +1,4 @@
-#include "registry/calls/pulses.h"
+#include "registry/calls/beacons.h"
 
 #include <utility>
 
@@ -11,7 +11,7 @@ constexpr Duration kLongestGap = 30s;  // A host that returns later has been dow
 
 }  // namespace
 
-void Pulses::hear(uint64_t host, Instant now) {
+void Beacons::hear(uint64_t host, Instant now) {
   const MutexLock lock(mutex_);
   const auto known = latest_.find(host);
   if (known == latest_.end()) return;
@@ -23,12 +23,12 @@ void Pulses::hear(uint64_t host, Instant now) {
   gaps_.pop_front();
 }
 
-Instant Pulses::latest(uint64_t host) {
+Instant Beacons::latest(uint64_t host) {
   const MutexLock lock(mutex_);
   return latest_[host];
 }
 
-Instant Pulses::lossy_at() const {
+Instant Beacons::lossy_at() const {
   const MutexLock lock(mutex_);
   return lossy_at_;
 }

@@ -1,4 +1,4 @@
-#include "registry/calls/pulse_port.h"
+#include "registry/calls/beacon_port.h"
 
 #include <endian.h>
 #include <poll.h>
@@ -31,10 +31,10 @@ class Way {
  public:
   explicit Way(HostPort member) : member_(std::move(member)) {}
 
-  void send(const Datagram& pulse) {
+  void send(const Datagram& beacon) {
     if (Clock::now() >= next_look_) look_up();
     for (auto& [socket, address] : ends_)
-      ::sendto(socket.get(), &pulse, sizeof pulse, 0, address.get(), address.size);
+      ::sendto(socket.get(), &beacon, sizeof beacon, 0, address.get(), address.size);
   }
 
  private:
@@ -58,29 +58,29 @@ class Way {
 
 }  // namespace
 
-std::jthread send_pulses(uint64_t host, const std::vector<HostPort>& members) {
+std::jthread send_beacons(uint64_t host, const std::vector<HostPort>& members) {
   return own_thread([host, members](const std::stop_token& stop) {
-    ::pthread_setname_np(::pthread_self(), "pulse");
+    ::pthread_setname_np(::pthread_self(), "beacon");
     Notifier ending;
     const std::stop_callback end(stop, [&] { ending.close(); });
     std::vector<Way> ways(members.begin(), members.end());
     // Hosts that began together drift apart, and none stays in step with a member's pauses.
     for (Duration early{}; true; early = Duration(to_range(fresh_seed(), 100ms / 1ns))) {
       for (Way& way : ways) way.send({.host = htobe64(host)});
-      if (!ending.wait(Pulses::kInterval - early)) return;
+      if (!ending.wait(Beacons::kInterval - early)) return;
     }
   });
 }
 
-std::jthread hear_pulses(Fd port, Pulses& pulses) {
+std::jthread hear_beacons(Fd port, Beacons& beacons) {
   const auto socket = std::make_shared<Fd>(std::move(port));
-  return own_thread([socket, &pulses](const std::stop_token& stop) {
-    ::pthread_setname_np(::pthread_self(), "pulse");
+  return own_thread([socket, &beacons](const std::stop_token& stop) {
+    ::pthread_setname_np(::pthread_self(), "beacon");
     while (!stop.stop_requested()) {
-      Datagram pulse;
-      const ssize_t size = ::recv(socket->get(), &pulse, sizeof pulse, MSG_TRUNC);
-      if (size == sizeof pulse && pulse.kind == Datagram().kind)
-        pulses.hear(be64toh(pulse.host), Clock::now());
+      Datagram beacon;
+      const ssize_t size = ::recv(socket->get(), &beacon, sizeof beacon, MSG_TRUNC);
+      if (size == sizeof beacon && beacon.kind == Datagram().kind)
+        beacons.hear(be64toh(beacon.host), Clock::now());
       if (size >= 0) continue;
       std::this_thread::sleep_for(2ms);  // So a large fleet wakes this once for many.
       wait_for(socket->get(), POLLIN, 100ms);
@@ -88,7 +88,7 @@ std::jthread hear_pulses(Fd port, Pulses& pulses) {
   });
 }
 
-Result<Fd> open_pulse_port(Endpoint address) {
+Result<Fd> open_beacon_port(Endpoint address) {
   constexpr int kBytes = 8 << 20;  // A second of 10,000 hosts, if net.core.rmem_max allows it.
   Fd socket = socket_for(address);
   SocketAddress own = address.to_sockaddr();

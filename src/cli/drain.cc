@@ -12,6 +12,7 @@
 #include "control/placement/site.h"
 #include "plan/drain_plan.h"
 #include "plan/placement.h"
+#include "registry/records/keys.h"
 
 namespace caravan {
 namespace {
@@ -21,6 +22,7 @@ struct Job {
   Wish wish;
   std::optional<AgentClient> agent;  // Found early, because etcd may be away afterwards.
   Cordon before = Cordon::kNone;
+  std::optional<Client> orderer;  // The turns of `given` use its store.
   Result<GivenOrder> given = absl::UnknownError("it has had no order");
 };
 
@@ -37,7 +39,11 @@ Wish wish_for(const std::string& host, const DrainFlags& flags, Instant since) {
   return wish;
 }
 
-void give(const Client& client, Job& job) {
+void give(const Client& usual, Job& job) {
+  std::vector ends = {KeyRange::under(keys::host(job.wish.source))};
+  if (const std::string& to = job.wish.order.destination(); !to.empty())
+    ends.push_back(KeyRange::under(keys::host(to)));
+  const Client& client = job.orderer.emplace(usual.reading_ahead(std::move(ends)));
   job.given = [&]() -> Result<GivenOrder> {
     ASSIGN_OR_RETURN(job.agent, client.agent(job.wish.source));
     if (client.is_direct() && only_saves(job.wish.order)) return give_order(client, job.wish);

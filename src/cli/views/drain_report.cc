@@ -13,6 +13,7 @@
 #include "control/placement/remains.h"
 #include "plan/drain_plan.h"
 #include "plan/fate.h"
+#include "registry/records/keys.h"
 
 namespace caravan {
 namespace {
@@ -55,11 +56,14 @@ Result<Remains> look_under_cordon(const Client& client, const AgentClient& agent
   // Its agent takes no VMs until it has written the cordon itself.
   if (client.is_direct()) return look_for_remains(client, agent, moved, keeps_disk);
   const std::string& host = agent.host();
-  const Result<Cordon> found = read_cordon(client.store(), host);
+  const Client ahead =
+      client.reading_ahead({KeyRange::only(keys::cordoned(host)), KeyRange::under(keys::open(host)),
+                            KeyRange::under(keys::vm_on(host)), KeyRange::under(keys::moving())});
+  const Result<Cordon> found = read_cordon(ahead.store(), host);
   const Status taken =
-      found.ok() && *found != Cordon::kOfAnOperator ? take_cordon(client, host) : found.status();
+      found.ok() && *found != Cordon::kOfAnOperator ? take_cordon(ahead, host) : found.status();
   if (!absl::IsUnavailable(taken) || before == Cordon::kOfARoll) RETURN_IF_ERROR(taken);
-  ASSIGN_OR_RETURN(Remains remains, look_for_remains(client, agent, moved, keeps_disk));
+  ASSIGN_OR_RETURN(Remains remains, look_for_remains(ahead, agent, moved, keeps_disk));
   if (taken.ok() &&
       read_cordon(client.store(), host).value_or(Cordon::kOfAnOperator) != Cordon::kOfAnOperator) {
     return error(Code::kFailedPrecondition, "somebody has lifted its cordon");

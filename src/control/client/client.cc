@@ -6,6 +6,7 @@
 #include "base/mutex.h"
 #include "control/client/direct.h"
 #include "control/client/persons_store.h"
+#include "control/client/read_ahead.h"
 #include "registry/records/access.h"
 #include "registry/recovery/generation.h"
 #include "registry/store/etcd_store.h"
@@ -81,6 +82,13 @@ Result<Client> Client::connect(const Settings& settings) {
   store = with_receipts(std::move(store), sent);
   if (security) store = store_for_person(std::move(store), security);
   return Client(std::move(store), std::move(security), std::move(sent));
+}
+
+Client Client::reading_ahead(std::vector<KeyRange> ranges) const {
+  Client ahead = *this;
+  ahead.store_ = read_ahead(store_, std::move(ranges));
+  ahead.registry_ = std::make_shared<Registry>(ahead.store_);
+  return ahead;
 }
 
 std::string Client::operator_name() const {

@@ -25,6 +25,9 @@ class Client {
   Client(std::shared_ptr<Store> store, Security security,
          OrdersSent sent = std::make_shared<std::atomic<bool>>());
 
+  // The same, with the store of read_ahead.h.
+  Client reading_ahead(std::vector<KeyRange> ranges) const;
+
   Registry& registry() const { return *registry_; }
   Store& store() const { return *store_; }
   const Security& security() const { return security_; }

@@ -11,22 +11,34 @@ namespace caravan {
 namespace {
 
 using api::Migration;
+using Entries = std::vector<MigrationEntry>;
+
+std::vector<std::string> bound_for(const std::string& host, const Entries& open) {
+  std::vector<std::string> ids;
+  for (const MigrationEntry& entry : open) {
+    const Migration& status = entry.record.status();
+    // A source that is silent may only be standing still.
+    if (status.destination() == host && !entry.outcome && !is_round(status.id()))
+      ids.push_back(status.id());
+  }
+  return ids;
+}
 
 // A migration is opened before its destination looks at its own cordon, so one that is not open by
 // now will be refused. One that is open may be about to be, and is given the time.
-Result<std::vector<std::string>> inbound_migrations(const Client& client, const std::string& host) {
+Result<Entries> open_after_refusals(const Client& client, const std::string& host) {
   constexpr Duration kRefusalTime = 3s;
   for (const Instant began = Clock::now();; std::this_thread::sleep_for(100ms)) {
-    ASSIGN_OR_RETURN(std::vector<std::string> ids, migrations_bound_for(client, host));
-    if (ids.empty() || Clock::now() - began > kRefusalTime) return ids;
+    ASSIGN_OR_RETURN(Entries open, client.registry().open_migrations_of(host));
+    if (bound_for(host, open).empty() || Clock::now() - began > kRefusalTime) return open;
   }
 }
 
 // The VMs that it owns, and those that it may have copies of. It can have heard that VMs have
 // `moved` before etcd has.
 Result<std::vector<std::string>> recorded_vms(const Client& client, const std::string& host,
+                                              const Entries& open,
                                               const std::vector<std::string>& moved) {
-  ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
   ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, client.registry().vms_on(host));
   std::set<std::string> names;
   for (const records::Vm& vm : owned) names.insert(vm.name());
@@ -70,15 +82,16 @@ void account_for(const Client& client, const std::vector<std::string>& absent, R
 Result<Remains> look_once(const Client& client, const AgentClient& agent,
                           const std::vector<std::string>& moved, bool keeps_disk) {
   using Names = std::vector<std::string>;
-  const Result<Names> inbound = inbound_migrations(client, agent.host());
-  const Result<Names> recorded = inbound.ok() ? recorded_vms(client, agent.host(), moved) : Names();
+  const Result<Entries> open = open_after_refusals(client, agent.host());
+  const Result<Names> recorded =
+      open.ok() ? recorded_vms(client, agent.host(), *open, moved) : Names();
   ASSIGN_OR_RETURN(const AgentClient::Vms held, agent.list_vms({}));
-  if (inbound.ok() && lags_a_commit(client, held))
+  if (open.ok() && lags_a_commit(client, held))
     return error(Code::kUnavailable, "it has yet to free its copies of VMs that have moved");
   ASSIGN_OR_RETURN(const api::Emptiness said, agent.check_empty(keeps_disk));
 
   Remains remains{.vms = {said.vms().begin(), said.vms().end()},
-                  .migrations = inbound.value_or(Names()),
+                  .migrations = open.ok() ? bound_for(agent.host(), *open) : Names(),
                   .templates = {said.unsaved_templates().begin(), said.unsaved_templates().end()},
                   .saved_vms = {said.saved_vms().begin(), said.saved_vms().end()}};
   remains.empty = said.empty() && remains.migrations.empty();
@@ -98,14 +111,7 @@ Result<Remains> look_once(const Client& client, const AgentClient& agent,
 Result<std::vector<std::string>> migrations_bound_for(const Client& client,
                                                       const std::string& host) {
   ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
-  std::vector<std::string> ids;
-  for (const MigrationEntry& entry : open) {
-    const Migration& status = entry.record.status();
-    // A source that is silent may only be standing still.
-    if (status.destination() == host && !entry.outcome && !is_round(status.id()))
-      ids.push_back(status.id());
-  }
-  return ids;
+  return bound_for(host, open);
 }
 
 Result<Remains> look_for_remains(const Client& client, const AgentClient& agent,

@@ -288,7 +288,7 @@ using Rosters = std::map<std::string, records::Roster>;
 
 // A few calls at a time, so that the member's work overlaps with the decoding here.
 Result<Rosters> rosters_of(const Client& client, const std::set<std::string>& hosts) {
-  constexpr size_t kCalls = 4;
+  constexpr size_t kCalls = 8;
   constexpr size_t kHostsOfACall = 600;
   std::vector<std::set<std::string>> shares(std::min(kCalls, hosts.size() / kHostsOfACall + 1));
   for (size_t i = 0; const std::string& host : hosts) shares[i++ % shares.size()].insert(host);
@@ -303,9 +303,8 @@ Result<Rosters> rosters_of(const Client& client, const std::set<std::string>& ho
 
 // The VMs that are in no roster are those that are moving, new or lost.
 Result<std::vector<Sighting>> look_in_rosters(const Client& client,
-                                              const std::vector<records::Vm>& records) {
-  std::set<std::string> owners;
-  for (const records::Vm& record : records) owners.insert(record.host());
+                                              const std::vector<records::Vm>& records,
+                                              const std::set<std::string>& owners) {
   ASSIGN_OR_RETURN(auto rosters, rosters_of(client, owners));
   std::vector<Sighting> sightings;
   sightings.reserve(records.size());
@@ -359,9 +358,10 @@ Result<std::set<std::string>> names_of_lost(const Client& client,
 
 Result<std::vector<Sighting>> survey(const Client& client, const std::vector<records::Vm>& records,
                                      size_t most_asked) {
-  std::set<std::string_view> spanned;
+  std::set<std::string> spanned;
   for (const records::Vm& vm : records) spanned.insert(vm.host());
-  return spanned.size() > most_asked ? look_in_rosters(client, records) : look_for(client, records);
+  return spanned.size() > most_asked ? look_in_rosters(client, records, spanned)
+                                     : look_for(client, records);
 }
 
 }  // namespace caravan

@@ -49,21 +49,21 @@ Result<std::vector<HostEntry>> find_hosts(Store& store, const HostPick& pick) {
 
 Result<std::vector<records::Vm>> first_vms(Store& store, size_t limit) {
   // A record that is damaged is left out, and then more must be read.
-  for (size_t keys = limit;; keys *= 2) {
+  for (size_t keys = limit; keys > 0 && keys <= Store::kPageKeys; keys *= 2) {
     KeyRange range = KeyRange::under(keys::vm());
-    bool is_all = keys == 0 || keys > Store::kPageKeys;
-    if (!is_all) {
-      ASSIGN_OR_RETURN(const Store::Reply first, store.transact({.reads = {{range, keys}}}));
-      is_all = first.entries.size() < keys;
-      if (!is_all) range.end = first.entries.rbegin()->first + '\0';
-    }
+    ASSIGN_OR_RETURN(const Store::Reply first, store.transact({.reads = {{range, keys}}}));
+    const bool is_all = first.entries.size() < keys;
+    if (!is_all) range.end = first.entries.rbegin()->first + '\0';
     ASSIGN_OR_RETURN(const auto some, Ownership::read(store, {range}, /*glance=*/true));
     std::vector<records::Vm> vms;
     for (const auto& [name, vm] : some.vms()) {
-      if (limit == 0 || vms.size() < limit) vms.push_back(vm);
+      if (vms.size() < limit) vms.push_back(vm);
     }
     if (is_all || vms.size() == limit) return vms;
   }
+  ASSIGN_OR_RETURN(std::vector<records::Vm> all, Ownership::glance_at_all(store));
+  if (limit > 0 && all.size() > limit) all.resize(limit);
+  return all;
 }
 
 Result<std::vector<records::Vm>> vms_on(Store& store, const std::set<std::string>& hosts) {

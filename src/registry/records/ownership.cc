@@ -1,10 +1,12 @@
 #include "registry/records/ownership.h"
 
 #include <algorithm>
+#include <deque>
 #include <set>
 
 #include "base/ids.h"
 #include "base/random.h"
+#include "base/threads.h"
 #include "registry/records/access.h"
 #include "registry/records/keys.h"
 
@@ -53,6 +55,39 @@ Result<Ownership> Ownership::read(Store& store, std::vector<KeyRange> ranges, bo
   }
   ownership.add(snapshot);
   return ownership;
+}
+
+// Each page is decoded while the next ones are fetched.
+Result<std::vector<records::Vm>> Ownership::glance_at_all(Store& store) {
+  constexpr size_t kKeys = 8 * Store::kPageKeys;
+  ASSIGN_OR_RETURN(const Ownership moves, read(store, {}, /*glance=*/true));
+  std::deque<std::vector<records::Vm>> pages;
+  std::deque<Task> decoders;
+  size_t count = 0;
+  for (std::optional rest = KeyRange::under(keys::vm()); rest;) {
+    ASSIGN_OR_RETURN(Store::Reply found,
+                     store.transact({.reads = {{*rest, kKeys, moves.revision_}}}));
+    const auto page = std::make_shared<Snapshot>(std::move(found));
+    const auto decode_page = [&moves, page, &vms = pages.emplace_back()] {
+      Ownership some = moves;
+      some.add(std::exchange(*page, {}));
+      vms.reserve(some.vms_.size());
+      for (auto& [name, vm] : some.vms_) vms.push_back(std::move(vm));
+    };
+    count += page->entries.size();
+    if (page->entries.size() == kKeys) {
+      rest->begin = page->entries.rbegin()->first + '\0';
+      decoders.emplace_back(decode_page);
+    } else {
+      rest.reset();
+      decode_page();
+    }
+  }
+  decoders.clear();
+  std::vector<records::Vm> all;
+  all.reserve(count);
+  for (std::vector<records::Vm>& vms : pages) std::ranges::move(vms, std::back_inserter(all));
+  return all;
 }
 
 Result<Ownership> Ownership::read_hosts(Store& store, const std::set<std::string>& hosts) {

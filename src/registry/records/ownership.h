@@ -26,6 +26,8 @@ class Ownership {
  public:
   // Reads the keys of the VMs in `ranges`, by `store.read` or, if `glance`, by `store.glance`.
   static Result<Ownership> read(Store& store, std::vector<KeyRange> ranges, bool glance = false);
+  // What `vms` would give after a glance at every VM, only sooner.
+  static Result<std::vector<records::Vm>> glance_at_all(Store& store);
   // Covers all that the host owns, and perhaps others.
   static Result<Ownership> read_host(Store& store, const std::string& host) {
     return read_hosts(store, {host});

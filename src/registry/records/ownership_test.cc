@@ -51,6 +51,16 @@ class OwnershipTest : public RegistryFixture {
 };
 ON_BOTH_STORES(OwnershipTest);
 
+TEST_P(OwnershipTest, AListOfManyPagesHasEachVmOnceWithItsTrueOwner) {
+  for (int i = 0; i < 17; ++i)
+    must(registry_.add_vms(c_, group_on(c_, 1000, fmt::format("many{}-", i), 2)));
+  commit(a_, to_b_, b_);
+  const std::vector<records::Vm> all = must(registry_.vms());
+  ASSERT_THAT(all, SizeIs(17'003));
+  EXPECT_EQ(std::ranges::adjacent_find(all, std::greater_equal(), &records::Vm::name), all.end());
+  EXPECT_EQ(std::ranges::count(all, "b", &records::Vm::host), 2);
+}
+
 TEST_P(OwnershipTest, AddsAllOrNone) {
   must(registry_.add_vms(a_, vms_));
   EXPECT_THAT(registry_.add_vms(b_, group_on(b_, 1000, "vm", 2)),

@@ -45,6 +45,7 @@ def main():
     add(hollow.load, directory=Path, seconds=20)
     add(hollow.freeze, directory=Path, seconds=10)
     add(hollow.given_up, directory=Path)
+    add(hollow.noticed, numbers=numbers, directory=Path)
     add(hollow.restart, directory=Path)
     add(hollow.recovery, directory=Path)
     add(clients.write, numbers=numbers, until=Path)

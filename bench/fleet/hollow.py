@@ -7,7 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from common import BIN
+from common import BIN, host_name
 from processes import children, cpu_s, field, leaders, send, start
 
 HOSTS_OF_A_PROCESS = 500  # With their drains, they stay within 20,000 descriptors.
@@ -56,6 +56,20 @@ def given_up(directory: Path) -> dict[str, int]:
     last = int(mark.read_text()) if mark.exists() else 0
     mark.write_text(str(_revision(directory)))
     return {"alive": len(since), "back": sum(int(each) > last for each in since)}
+
+
+def noticed(numbers: range, directory: Path) -> dict[str, float]:
+    """On a member's machine: waits until the first and the last of these hosts are given up."""
+    ends = [f"/caravan/hosts/{host_name(number)}/" for number in (numbers[0], numbers[-1])]
+    times: dict[str, float] = {}
+    while "last_unix_s" not in times:
+        time.sleep(0.2)
+        keys = _etcd(directory, ends[0], ends[1] + "~", "--keys-only", "--consistency", "s")
+        if keys.count("/alive") < len(numbers):
+            times.setdefault("first_unix_s", round(time.time(), 1))
+        if "/alive" not in keys:
+            times["last_unix_s"] = round(time.time(), 1)
+    return times
 
 
 def restart(directory: Path) -> dict[str, float]:

@@ -24,6 +24,7 @@ class DiskKeeper final : public Part {
 
   // A disk that could not be taken on may be all that is left of its VM.
   void add_kept(api::Emptiness& kept) override {
+    if (host_.disks == nullptr) return;
     for (const std::string& folder : host_.disks->left_alone())
       kept.add_vms("the disk in " + folder);
   }

@@ -1,9 +1,6 @@
 """Whoever says that a host may be switched off, or starts its hook, holds its cordon."""
 
-import fcntl
-import os
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -106,24 +103,17 @@ def test_an_agent_that_the_hook_has_restarted_is_not_taken_for_the_reboot(cluste
 
 
 def test_a_runner_that_was_replaced_starts_no_hook(cluster, fleet):
-    """Its output has room for two lines, so it stands still as it says that the hook is due."""
-    fleet.add_site("oslo", full=0, spares=1)
-    reading, writing = os.pipe()
-    with open(reading, "rb") as output:
-        os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 4096) - 100))
-        command = cluster.cli.command(
-            "fleet", "roll", "--yes", "--no-restart", "--exec", fleet.hook
-        )
-        first = subprocess.Popen(command, env=cluster.cli.environment, stderr=writing)
-        os.close(writing)
-        try:
-            wait_until(lambda: fleet.status().get("runner"), "the roll to begin")
-            wait_until(lambda: fleet.steps()["oslo0"] == "servicing", "the hook to be due")
-            first.send_signal(signal.SIGSTOP)
-            cluster.cli("fleet", "cancel")
-            first.send_signal(signal.SIGCONT)
-            output.read()
-        finally:
-            first.kill()
-            first.wait()
+    """It stands still as it tells the host that the hook is due."""
+    host = cluster.add_host(
+        "oslo0", flags=("--label", "site=oslo"), prefix=("env", "CARAVAN_FAULT_POINTS=.")
+    )
+    reached = host.stop_at("hook")
+    first = fleet.start("roll", "--exec", fleet.hook, "--no-restart")
+    reached()
+    first.freeze()
+    host.thaw()
+    assert fleet.steps()["oslo0"] == "servicing"
+    cluster.cli("fleet", "cancel")
+    first.thaw()
+    wait_until(lambda: not first.running(), "the runner to end")
     assert fleet.hooked() == []

@@ -8,6 +8,7 @@
 #include "agent/daemon/reports/describe.h"
 #include "agent/disks/disk_export.h"
 #include "agent/disks/power.h"
+#include "agent/host/fault_points.h"
 #include "agent/vms/census.h"
 #include "agent/vms/console.h"
 #include "agent/vms/dump.h"
@@ -614,6 +615,7 @@ grpc::Status Service::ClaimHook(Context* context, const api::HookClaim* request,
   *reply = *request;
   return serve_even_late(context, [&]() -> Status {
     if (request->running()) {
+      fault_point("hook");
       RETURN_IF_ERROR(check_wanted(context));
       RETURN_IF_ERROR(orders_.take(*context, {"~hook"}));
     } else {

@@ -35,3 +35,18 @@ where threads side by side gain little. The figures are seconds.
 - **`vm dump`** is bound by its one gRPC connection. Each end spends about 1.3 processor seconds on a GiB, of which the cipher takes 0.4 and the kernel 0.5. 2 GB/s needs several connections that share one fork of the VM, and so a new call.
 - **The return of memory** runs at what the kernel can do with pages of 4 KiB, and more threads do not raise that. Huge pages go back 50 times as fast, but only frames that a drain has brought have them.
   To give them to a guest's own frames would put a collapse of up to 5 ms under `frames_lock`. We did not try it.
+
+## The file is written beside the import
+
+A template's file was written only once all of its pages had come. Now a fourth thread writes each batch's frames into a draft while the next batch is read.
+The first page holds the digest, so it is written last. Slices that have reached the disk leave the page cache at once. Imports of one template may run side by side, so each has a draft of its own.
+A holder no longer copies a message whose pages all go, and a dump or an upload keeps one buffer for all of its pieces. These were timed only together, in seconds:
+
+| | `template create --from` | `template copy` | `vm dump` |
+| --- | --- | --- | --- |
+| 4 GiB on a quiet machine, at bcc4ce99 | 10.1 | 5.7 | 6.6 |
+| The same kind of machine, with these changes | 8.3 | 4.3 | 4.6 |
+
+Each row is one run, and the rows did not take turns. The second was aa08cca2, which has throwaway switches and Intel's cipher besides. That cipher serves only the copy, and gains nothing without AVX-512, which this machine lacks.
+**All three goals are still missed.** The command used 7.5 processor seconds for the upload and 3.3 for the dump, on the one thread that serves its gRPC connection. So both need several connections.
+Other sizes of pieces and windows were tried only under a load of 50 to 300, whose noise hid any gain.

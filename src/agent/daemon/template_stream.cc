@@ -57,7 +57,8 @@ class PageSender {
     if (std::cmp_equal(std::popcount(header.sent()), count)) return writer_.write(header, pages);
     payload_.clear();
     for (uint32_t i = 0; i < count; ++i) {
-      if ((header.sent() >> i & 1) != 0) payload_.insert(payload_.end(), page(i).begin(), page(i).end());
+      if ((header.sent() >> i & 1) != 0)
+        payload_.insert(payload_.end(), page(i).begin(), page(i).end());
     }
     return writer_.write(header, payload_);
   }

@@ -38,7 +38,8 @@ Status TemplateRecord::report_and_load() {
   return shelf_.copy(meant->digest) ? ok() : report();
 }
 
-Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames, TemplateDraft& draft, Origin origin) {
+Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames,
+                            TemplateDraft& draft, Origin origin) {
   const TemplateIdentity identity = identity_of(label);
   if (const auto own = shelf_.copy(); own && own != identity)
     return template_name_taken(identity.name);

@@ -33,8 +33,8 @@ class TemplateRecord {
 
   enum class Origin { kCreated, kFetched };
   // Finishes the file, records it, and holds the frames.
-  Status keep(const api::TemplateFile& label, const Pins& frames, TemplateDraft& draft, Origin origin)
-      REQUIRES(host_lock);
+  Status keep(const api::TemplateFile& label, const Pins& frames, TemplateDraft& draft,
+              Origin origin) REQUIRES(host_lock);
   // FAILED_PRECONDITION for what may be the fleet's last copy of those bytes, unless `force`.
   Status remove(const std::string& digest, bool force) REQUIRES(host_lock);
   // Repairs the shelf, and reports the copies that it turns out to have lost or gained.

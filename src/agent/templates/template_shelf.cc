@@ -213,7 +213,8 @@ void TemplateShelf::expect(const records::Template& copy) {
   if (is_new) note_failure(copy.digest(), error(Code::kNotFound, "it has not been found"));
 }
 
-Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames, TemplateDraft& draft) {
+Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames,
+                            TemplateDraft& draft) {
   if (host_.disks != nullptr && host_.disks->base_of(frames) != disk_of(label.header()))
     return error(Code::kDataLoss, "template {} has come without the disk that it names", name_);
   ASSIGN_OR_RETURN(const TemplateFile file, without_lock(host_, [&]() -> Result<TemplateFile> {

@@ -59,7 +59,8 @@ class TemplateShelf {
   // The host is known to have had this copy. Its file counts as unreadable, unless it has been
   // found.
   void expect(const records::Template& copy) REQUIRES(host_lock);
-  Status write(const api::TemplateFile& label, std::span<const FrameId> frames, TemplateDraft& draft) REQUIRES(host_lock);
+  Status write(const api::TemplateFile& label, std::span<const FrameId> frames,
+               TemplateDraft& draft) REQUIRES(host_lock);
   // Holds the file's bytes in memory. If that fails, the file says so.
   void load(const std::string& digest) REQUIRES(host_lock);
   // An untagged copy leaves memory, so this fails if it cannot have a file.

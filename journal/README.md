@@ -16,8 +16,10 @@ The independent checks, testers and reviews that the entries name were AI models
 
 | entry | subject |
 | --- | --- |
-| [drain-orders.md](drain-orders.md), [deadline-waves.md](deadline-waves.md), [rolls-without-a-spare.md](rolls-without-a-spare.md) | The agent owns a drain; a deadline as its legs; rolling a full site |
+| [drain-orders.md](drain-orders.md), [deadline-waves.md](deadline-waves.md), [deadline-crowds.md](deadline-crowds.md), [rolls-without-a-spare.md](rolls-without-a-spare.md) | The agent owns a drain; a deadline as its legs; rolling a full site |
 | [overload.md](overload.md) | How a crowded member keeps hosts from dialling the others, and gives none of them up |
+| [beacons.md](beacons.md) | How a member tells a dead host from one that waits in its queue |
+| [round-trips.md](round-trips.md) | What a drain asks the registry in series, and how a command reads ahead |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
 | [where-the-time-goes.md](where-the-time-goes.md) | A drain at full size, beside the least that its hardware needs |
 | [timeline.md](timeline.md) | A migration's timeline, and the sentence that names the cause of its length |
@@ -109,6 +111,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [crowd.md](crowd.md) | What each guest of a crowd costs |
 | [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
 | [slow-hosts.md](slow-hosts.md) | Three ways in which the planner took something else for a slow link, and 4,000 guests |
+| [four-thousand.md](four-thousand.md) | Where 4,000 guests spend their time, and the default on mixed hosts |
 | [streams.md](streams.md) | Streams without the host's lock |
 | [streams-without-locks.md](streams-without-locks.md) | Pins and first landings without a lock, huge pages in runs, and why streams own no blocks |
 | [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |

@@ -65,8 +65,7 @@ when waiting for a neighbour could not help, since a save is an outage.
 | The agent's own unit sends SIGPWR if systemd is `stopping` | Chosen. It needs no setting, and leaves no cordon, since nobody would lift it. |
 | To move VMs at a shutdown | Off by default, since neighbours share a battery. With `shutdown_deadline` the agent gives itself the order of `drain --to-disk --deadline`, and then saves whatever is left. |
 
-A host may not read the rules. So that order has the proviso that the fleet has never had any, and otherwise the registry refuses its first leg and all VMs are saved.
-A call that tells a host which of its VMs are bound would lift that.
+The VMs that a rule selects are [always saved](drain-orders.md#rules-at-a-shutdown).
 
 ## What a failed move has left
 
@@ -83,6 +82,7 @@ a power cut in the middle of a drain leaves. And a takeover that waited for the 
 - A copy in a file is never taken back by itself, even if its destination has refused it, since the file may be from an old disk (P13).
 - **A copy whose commit no member settles is still not saved.** To put it in quarantine from outside was tried, and saved both copies. But the loan goes on over the link, and the
   source crashed as it applied a checkpoint to the guest that the file had replaced. The protocol itself must first end the loan and give the copy up, as it does at a cancel.
+- A check found that such a file could be revived twice, and take its VM back in time unasked. A second revival now needs `--force`, as a second resume does.
 - Copies that are revived one by one no longer share anything but their template.
 - Damage to a file's pages shows only at the load, when the revival is on record already.
 - A copy with a disk is left out. Its disk comes back in quarantine by itself, without its memory.

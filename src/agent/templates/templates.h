@@ -121,7 +121,8 @@ class Templates {
   std::vector<std::string> names() const REQUIRES(host_lock);
   api::TemplateList make_final(const api::TemplateList& checked);
   Result<api::Template> keep(const api::TemplateFile& label, const Pins& frames,
-                             TemplateRecord::Origin origin) REQUIRES(host_lock);
+                             TemplateDraft& draft, TemplateRecord::Origin origin)
+      REQUIRES(host_lock);
   Status remove_in_turn(State& state, bool force, const std::string& digest = "")
       REQUIRES(host_lock);
   // Runs `step` on each name that the host has, or that the registry takes it to have.

@@ -69,6 +69,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 Seeds take other paths with every change. The seeds named here no longer fail, which does not show that their causes have gone. None showed a lost copy.
 
+- On a branch of 004da969 that shifts the simulator's turns, seed 2721, alone of 9,000, reported a stall of 12 ms where a guest had stood for 52. That guest's process was killed on both hosts after its commit had won, and it was taken back. The cause was not traced, and it has no scripted test.
 - At 469a55b7, seed 1000 with `--random-planner` found a guest that took no step for 5.02 s more than its pace asks. It had been free to run for 0.31 s between two loans, a little less than its steps are apart, and was then stopped for 4.8 s. So the judge may have been at fault. It has no scripted test.
 - At b284c63, five seeds of a million failed. In 300020378 the judge took a true word for false. In 300781858 a guest without a loan stayed stopped for over 5 s on a source that had neither a link nor etcd, and that seemed to be rightly in doubt.
   In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice. An independent check traced all five, and found no bug of the system left among them.

@@ -15,7 +15,7 @@ bool mapped(std::byte* page) { return ::msync(page, kPageBytes, MS_ASYNC) == 0; 
 TEST(SharedFile, IsUnmappedOnlyByItsLastOwner) {
   std::optional first(*SharedFile::map(*create_memory_file("moved", 2 * kPageBytes)));
   std::byte* const last_page = first->at(kPageBytes);
-  std::optional second(*std::move(first));
+  std::optional second(std::move(*first));
   first.reset();
   EXPECT_TRUE(mapped(last_page));
   second.reset();

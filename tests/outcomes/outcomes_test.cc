@@ -4,7 +4,6 @@
 // would. So each limit lies a little beyond what three seeds gave. They are what holds now, and not
 // goals: tighten them when the policy gets better. `simulate-drain` runs one case by hand.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <iostream>
@@ -149,16 +148,15 @@ TEST_P(Mixed, EveryModeKeepsEveryPromise) {
 // Their guests write a fifth of the link, and nearly twice the link.
 INSTANTIATE_TEST_SUITE_P(Seeds, Mixed, testing::Values(3, 28));
 
-// The first loans are made before anything shows that the hosts cannot carry them.
-TEST(ABusyCrowdOnSlowHosts, KnownDefectMovesAsSoonByDefaultAsByPreCopy) {
+// Nothing shows in advance that these hosts cannot carry the loans.
+TEST(ABusyCrowdOnSlowHosts, MovesAsSoonByDefaultAsByPreCopy) {
   Drain drain = draw_mixed(8).value().drain;
   const Figures by_default = measure(drain).value();
   drain.options.set_mode(Options::PRECOPY);
   const Figures by_precopy = measure(drain).value();
   ASSERT_EQ(by_default.state, api::Migration::COMMITTED);
   ASSERT_EQ(by_precopy.state, api::Migration::COMMITTED);
-  const bool as_soon = by_default.seconds <= 1.02 * by_precopy.seconds;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(as_soon), "as_soon");
+  EXPECT_LE(by_default.seconds, 1.02 * by_precopy.seconds);
 }
 
 // Post-copies with a queue on one way or the other, in which the report was once far out.

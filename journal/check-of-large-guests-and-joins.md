@@ -14,8 +14,10 @@ gave [tests/check](../tests/check/README.md) drills for them. Its verdicts are m
 | the branch that saves copies in quarantine | shutdowns in mid-drain | 4 | 30 | 49 | none |
 | the same | shutdowns with the only copy in quarantine | 2 | 12 | 52 | a second revival from an old disk |
 | the same, with its mend | the same | 2 | 17 | 72 | none |
+| four branches, just before they were merged | deadlines, loans, saves and churn | 7 | 136 | 267 | none |
+| 17d6bddd, which has all of those | plain trials, churn, restores, and 15 drills, among them the upgrade, real guests, disks and guests of 4 GiB | 17 | 367 | 538 | none |
 
-The large guests acknowledged 350,000 writes of the ledgers. Their worst stall in a drain was 0.1 to 1.5 s, faults and the busy machine included.
+At 17d6bddd the clients sent 1.4 million requests, besides those of the ledgers. At 004da969 the large guests acknowledged 350,000 writes of the ledgers. Their worst stall in a drain was 0.1 to 1.5 s, faults and the busy machine included.
 
 The first seven trials of shutdowns are not counted. They passed, but no shutdown had moved a VM, since the trial's cluster had a rule, and any rule then stopped that. The drill now stops short if nothing moves.
 
@@ -45,8 +47,33 @@ The tests that are new since 0.2.0 were read, but for those that run only on req
 One test gave itself 8 s to pause a drain, and now has 30 s. None of these was seen to fail: 93 new cases passed twice with nine workers on three cores, and the new C++ tests with threads passed 8 to 20 times on two.
 Neither run had sanitizers.
 
+## Changed tests
+
+Every change that took a line out of an existing test from 004da969 to 17d6bddd was read, but for the last ones in `tests/cluster/real`. The checker's own changes have had no independent reader.
+
+| test | verdict |
+| --- | --- |
+| `Waves.SmallVmsGoAtThePaceThatTheirWaveHasShown` | One bound went from 250 VMs in time to 350, with a new forecast, and so is looser. The test gained two exact cases. |
+| `SharedFile.IsUnmappedFromTheEndInSlices` | It went with the method that it tested. |
+| `test_a_runner_that_was_replaced_starts_no_hook` | As strict. A fault point holds the runner, where a full pipe did. |
+| `Bench.FailsWhenTheDrainDoesNotEndAsExpected` | As strict. It now shows why a run failed, and that mends no cause. |
+| The others | As strict. |
+
+## A stall that was reported too short
+
+[One seed of 9,000](open.md#seen-before-and-not-since) on a branch reported 12 ms. Its trace shows a lent guest that is killed on the destination at 0.472 s, and that host held still 5 ms later.
+The source takes the guest back, and it runs again at 0.653 s. The destination's account of the loan, sent as it wakes, says that the guest is not waiting.
+Neither the death nor the standstill reaches the figure. We did not find out why. No copy or write was lost.
+
 ## What was not checked
 
 - KVM, and `template copy --selector` under faults.
 - A host that joins in a drill starts no agent, so the members renewed only certificates that an operator had issued.
 - A power cut here drops nothing that a disk has yet to sync.
+- The beacons of hosts in a large fleet, a crowd under a deadline, and a shutdown with VMs that a rule selects.
+
+## Next
+
+1. Script that seed's faults in `tests/sim`, as a test that is expected to fail, and mend the figure.
+2. Add a drill for a shutdown of both hosts in a commit that no member settles, once that is mended.
+3. Run the scripts of earlier bugs, which this check left out.

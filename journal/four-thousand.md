@@ -52,6 +52,29 @@ Each is one run of c6dcfc7c, on the same machine. The wait is a client's longest
 None was adopted. We had guessed that the processors were the limit, and the idle half of the machine says that they were not.
 To stop thousands without trying a loan would save 1 to 2 s here. But nothing that the planner knows tells this crowd from one with few clients, whose loans may well hold.
 
+## The figures, with every change
+
+These are of 17d6bddd, with default flags and fresh seeds, on the same kind of machine. The cases took turns, in three rounds. The last two rows ran side by side.
+Every run committed. *Stolen* is the processor time that the machine's own host took away during the drain. **Bold misses its goal.**
+
+| case | seconds | over the floor | worst stall, ms | work kept, % | stolen, s | verified | goal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `sandboxes` 1/16 | **2.13, 2.39, 2.29** | 1.69, 1.89, 1.82 | **129, 142, 115** | 90, 86, 87 | 0.1, 7.1, 0.2 | all | 2 s, 100 ms |
+| The same at 1/2 | 14.53, 13.59, 13.50 | **1.44, 1.35, 1.34** | 358, 312, 258 | | 68, 3.6, 1.9 | none | 1.25 |
+| 4,000 such guests at 1/16 | **12.40, 15.37, 13.53** | 2.69 in the third | 1,455, 1,963, 1,975 | 40 in the third | 6.3, 39, 6.6 | the third | 9 s |
+| `crowd` 1/64 | 9.93, 10.01, 9.92 | 1.06, 1.07, 1.06 | 69, 62, 55 | 100 | 3.1, 0.3, 0.3 | all | 1.08, 100 ms |
+| The same beside 32 busy processes | 13.41, 10.83, 12.55 | 1.43, 1.15, 1.34 | 262, 107, 196 | 97, 100, 98 | 49, 6.5, 36 | all | 1.5 |
+| `herd` 1/16 at 10 Gbit/s | 1.22, 1.31, 1.19 | 1.74, 1.87, 1.70 | 46, 41, 23 | 100, 98, 100 | 0, 0.1, 0 | all | 1.4 s |
+| One guest of `bench/few.toml`, 1/16 | 13.91, 13.84, 13.90 | 1.03, 1.02, 1.03 | 12, 8, 16 | 100 | 12, 2.9, 3.4 | all | 1.10 |
+| `lumenfield` 1/128 at 100 Mbit/s | 83.8, 84.2, 85.9 | **1.65, 1.66, 1.69** | 89, 59, 74 | 86 | 46 | all | under 0.1.0's 1.43 |
+
+A run that was not verified was stopped at the end of its drain, so its stall is only the longest wait until then. The floor at 1/2 is the 10.1 s of [slow-hosts.md](slow-hosts.md).
+
+**The changes show no gain on `sandboxes`, and none on 4,000 guests that is beyond the noise.** Those took 13.0 to 17.0 s before, with stalls of 1.1 to 1.8 s, and the two commits did not take turns.
+The stall of `sandboxes` was 90 to 111 ms in that entry, two of them without the clients' way to the new host. We have not shown whether it has grown.
+The verified run of 4,000 had 1,470 recalls. At 1/2, the commit comes 1.3 s after the last handover, as before.
+Lumenfield takes as many seconds as the run in [quiet-guests.md](quiet-guests.md). We have not found why its ratio is above the 1.39 of slow-hosts.md, and 0.1.0 was not run beside it.
+
 ## Mixed hosts
 
 `simulate-drain --range --hosts mixed` draws a few large guests and some middling ones among up to 300 small ones, with writes that do not follow their sizes. A third of the hosts are ten times as slow.
@@ -66,4 +89,5 @@ On the 11 slow ones it was over 5% slower than one of those twice: by a tenth in
    We suspect the waits for the lock, as heartbeats took 50 ms, and the digests, which share the lane in a message for each guest. Time each message of that lane.
 3. **Punch holes without the host's lock,** and not on the thread that serves faults.
 4. The way back is measured in bytes, and compared with one page for each reply. So a crowd with small writes can pass for starved.
-5. `tuning.h` has as many constants as before.
+5. At 1/2, 1.3 s go on the audit after the last handover. Try a relay there, or audit the pages that are cold while their guests are at home.
+6. `tuning.h` has as many constants as before.

@@ -80,7 +80,7 @@ Lumenfield takes as many seconds as the run in [quiet-guests.md](quiet-guests.md
 `simulate-drain --range --hosts mixed` draws a few large guests and some middling ones among up to 300 small ones, with writes that do not follow their sizes. A third of the hosts are ten times as slow.
 In 40 draws, before the changes above, every mode committed and kept every promise. On the 29 hosts of the usual speed the default was within 0.01 s of the faster of pre-copy and relay.
 On the 11 slow ones it was over 5% slower than one of those twice: by a tenth in seed 14, and 2.1 times in seed 8. The survey passes those, since no mode is easy on the guests there.
-`ABusyCrowdOnSlowHosts.*` has seed 8, and is expected to fail.
+Since guests with busy clients wait for the last wave, seed 8 takes 1.89 s both by default and by pre-copy, and `ABusyCrowdOnSlowHosts.*` holds it to that. Seed 14 still takes 0.88 s, against 0.80 s by relay. The other draws were not repeated.
 
 ## Next
 

@@ -1,6 +1,7 @@
 #include "migration/loan/borrower.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "migration/policy/checkpoints.h"
 #include "migration/policy/tuning.h"
@@ -186,8 +187,12 @@ bool Borrower::pack_padding(Message& message) {
 }
 
 bool Borrower::pack_checkpoints(Message& message) {
-  const double credit_pages = credit_.pages();
   poll();
+  // Whoever joins the line waits for these in any case. And the credit follows what the lane has
+  // carried, which stays little for as long as small messages wait for the hosts' locks.
+  const auto waiting = std::distance(
+      line_.begin(), line_.upper_bound({destination_.now(), GuestIndex{Group::kMaxGuests}}));
+  const double credit_pages = std::max(credit_.pages(), static_cast<double>(waiting));
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;
   std::vector<std::unique_ptr<Vm::Stop>> stops;

@@ -1,4 +1,5 @@
 #include "migration/importer.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 #include <numeric>
@@ -181,6 +182,7 @@ Status Importer::install_now(std::span<const wire::Map> maps) {
     }
   });
   RETURN_IF_ERROR(explain(installed));
+  if (receiver_->mapped()) XE("dmap");
   if (receiver_->mapped()) destination_.wake(Duty::kWork);
   announce_if_built();
   for (const wire::Map& map : maps) RETURN_IF_ERROR(note_landed(map.stamp()));

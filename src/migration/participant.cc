@@ -1,4 +1,5 @@
 #include "migration/participant.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 
@@ -105,6 +106,8 @@ Status Participant::receive(Lane lane, const Message& message) {
   if (bulk != (lane == Lane::kBulk) && !header.has_frames())
     return protocol_error("message {} is on the wrong lane", static_cast<int>(header.kind_case()));
 
+  if (header.has_digests()) { XT(nDigests); }
+  if (header.has_checkpoints()) { XT(nCheckpoints); xt_nCheckpoints.t -= header.checkpoints().checkpoints_size() * 1000000L; }
   RETURN_IF_ERROR(handle(lane, message));
   ASSIGN_OR_RETURN(std::optional<protocol::Event> event, decode(header, terms_.vms.size()));
   if (!event) return ok();
@@ -171,6 +174,8 @@ void Participant::relinked() {
 void Participant::tell(protocol::Event event) {
   events_.push_back(std::move(event));
   if (events_.size() > 1) return;
+  using namespace protocol; if (const Event& e = events_.front(); is<Offered, Admitted, Built, Leave, Word, Paused, Audited, Booted, Overdue>(e) && xx::on()) fprintf(xx::log(), "E %c%s %ld\n", sends_memory() ? 's' : 'd', is<Offered>(e) ? "off" : is<Admitted>(e) ? "adm" : is<Built>(e) ? "blt" : is<Leave>(e) ? "lv" : is<Word>(e) ? "wrd" : is<Paused>(e) ? "pau" : is<Booted>(e) ? "boot" : is<Audited>(e) ? "aud" : "ovd", xx::ns());
+  XT(tell);
   for (; !events_.empty(); events_.pop_front()) step(events_.front());
 }
 

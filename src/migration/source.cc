@@ -1,4 +1,5 @@
 #include "migration/source.h"
+#include "../xx/xx.h"  // XX
 
 #include <spdlog/spdlog.h>
 
@@ -40,6 +41,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
       lender_(*this, protocol_, order.seed),
       forwarder_(*this, protocol_, exporter_),
       report_(*this, protocol_, exporter_, lender_, order.status) {
+  XE("begin");
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
                                                  : policy::kDefaultMaxStall);
 }
@@ -195,14 +197,14 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   exporter_.set_waiting(waiting);
   lender_.tick();
   exporter_.note_audit_rate(lender_.audit_pages_per_s());
-  exporter_.harvest(lender_.staging());
+  { XT(harvest); exporter_.harvest(lender_.staging()); }
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
   if (stalled()) tell(Stalled{});
   note_waits();
   if (silent_for() > lease()) report_.note_silence();
   keep_clients_for_last_replies();
-  forwarder_.tick();
+  { XT(forwarder); forwarder_.tick(); }
   for (const GuestIndex guest : guests_held(protocol_, look()))
     heartbeat.add_guests_held(raw(guest));
   mourn_those_at_home();
@@ -310,6 +312,7 @@ bool Source::is_ready_to_stand(GuestIndex guest) {
 }
 
 void Source::hand_over_due() {
+  XT(due);
   const bool on_loan = exporter_.lends();
   const Readiness ready = readiness_for_handover(protocol_, now());
   const Readiness needed = on_loan ? Readiness::kOnlyForLoans : Readiness::kForLoans;

@@ -1,4 +1,5 @@
 #include "agent/migrations/driver.h"
+#include "../xx/xx.h"  // XX
 
 #include <spdlog/spdlog.h>
 
@@ -40,7 +41,7 @@ void Driver::start(std::function<void()> on_tick) {
       if (!link_) participant_->await_link();
       shun_if_revoked();
       participant_->tick();
-      on_tick();
+      { XT(publish); on_tick(); }
       follow_bandwidth();
       work_.tick();
       const std::shared_ptr<Carrier> link = link_;

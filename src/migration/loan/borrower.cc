@@ -1,4 +1,5 @@
 #include "migration/loan/borrower.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 #include <iterator>
@@ -166,6 +167,7 @@ void Borrower::repeat(GuestIndex guest) {
 }
 
 bool Borrower::pack(Message& message) {
+  XT(pack);
   const bool packed = pack_checkpoints(message) || pack_padding(message);
   if (padding_left_ > 0) message.can_gather = false;
   idle_ = !packed || message.can_gather;
@@ -192,7 +194,7 @@ bool Borrower::pack_checkpoints(Message& message) {
   // carried, which stays little for as long as small messages wait for the hosts' locks.
   const auto waiting = std::distance(
       line_.begin(), line_.upper_bound({destination_.now(), GuestIndex{Group::kMaxGuests}}));
-  const double credit_pages = std::max(credit_.pages(), static_cast<double>(waiting));
+  const double credit_pages = std::max(credit_.pages(), static_cast<double>(waiting * X("LINE", 1)));
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;
   std::vector<std::unique_ptr<Vm::Stop>> stops;

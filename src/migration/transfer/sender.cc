@@ -1,4 +1,5 @@
 #include "migration/transfer/sender.h"
+#include "../xx/xx.h"  // XX
 
 #include <algorithm>
 #include <array>
@@ -125,11 +126,13 @@ bool Sender::pack_map(Message& message) {
   if (maps_.empty()) return false;
   const std::string encoded = std::move(maps_.front());
   maps_.pop_front();
+  if (maps_.empty()) XE("smap");
   const uint32_t stamp = stamps_.stamp({.map = encoded});
   if (!maps_of_.empty() && --maps_of_.front() == 0) {
     maps_of_.pop_front();
     mapped_at_.push_back(stamp);
   }
+  if (!X("RUN", 1)) host_.environment().unlocked([] {});
   CHECK(message.header.mutable_map()->ParseFromString(encoded));
   message.header.mutable_map()->set_stamp(stamp);
   return true;

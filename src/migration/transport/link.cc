@@ -1,4 +1,5 @@
 #include "migration/transport/link.h"
+#include "../xx/xx.h"  // XX
 
 #include <poll.h>
 
@@ -36,7 +37,7 @@ class ArrivingRun {
   void add(Message& message, uint64_t bytes) {
     run_.push_back({.header = std::move(message.header)});
     bytes_ += bytes;
-    if (run_.size() == kMostInRun || bytes_ >= kMostRunBytes || stream_.bytes_waiting() < bytes)
+    if (!X("RUN", 1) || run_.size() == kMostInRun || bytes_ >= kMostRunBytes || stream_.bytes_waiting() < bytes)
       end();
   }
 
@@ -206,7 +207,7 @@ Status Link::send(const Pump& pump) {
     if (bulk) tend_bulk(pump, outflow);
     const Opening opening = wait_for_opening(pump);
     // Runs double for as long as the link waits for us, so a slow one still chooses late.
-    const bool in_run = last_run > 0 && opening == Opening::kLinkIdle && !outflow.backed_up();
+    const bool in_run = X("RUN", 1) && last_run > 0 && opening == Opening::kLinkIdle && !outflow.backed_up();
     run.clear();
     const bool produced =
         in_run ? ports_.produce_run(std::min(2 * last_run, kMostInRun) - 1, run, message)

@@ -1,4 +1,5 @@
 #include "agent/daemon/native/native_platform.h"
+#include "../xx/xx.h"  // XX
 
 #include <thread>
 
@@ -17,11 +18,15 @@ void NativeLock::acquire(bool background) {
     return !held_ && !(background && urgent_waiters_ > 0) && mutex_.try_lock();
   };
   if (!try_lock()) {
+    XT(wait);
     ++waiters_;
     if (!background) ++urgent_waiters_;
     const Instant give_up = Clock::now() + kSpin;
     while (!try_lock()) {
       if (Clock::now() < give_up) continue;
+      static std::mutex sleepers;
+      std::unique_lock one(sleepers, std::defer_lock);
+      if (background && X("FAIR", 0)) one.lock();
       mutex_.lock();
       break;
     }
@@ -40,9 +45,12 @@ void NativeLock::lock_in_background() {
 }
 
 void NativeLock::unlock() {
+  { const long held = (Clock::now() - held_since_).count(); XT(held); xt_held.t -= held; if (held > 8000000 && xx::on()) fprintf(xx::log(), "H %s%d:%ld %ld\n", xx::tname().c_str(), getpid() % 10, held / 1000000, xx::ns()); }
   std::vector<Wake> wakes = std::exchange(wakes_, {});
   held_ = false;
   mutex_.unlock();
+  if (wakes.empty()) return;
+  XT(wakes);
   for (Wake& wake : wakes) wake();
 }
 

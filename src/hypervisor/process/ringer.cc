@@ -1,4 +1,5 @@
 #include "hypervisor/process/ringer.h"
+#include "../xx/xx.h"  // XX
 
 #include <pthread.h>
 
@@ -30,7 +31,7 @@ void Ringer::on_release(Ring ring) {
 void Ringer::ring_or_pass_on() {
   constexpr size_t kFew = 4;
   MutexLock holding(mutex_);
-  const bool many = due_.size() > kFew;
+  const bool many = X("RING", 1) && due_.size() > kFew;
   holding.unlock();
   many ? many_due_.signal() : ring_all();
 }

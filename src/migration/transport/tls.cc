@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 
 #include "base/units.h"
+#include "migration/transport/fast_cipher.h"
 #include "security/x509.h"
 
 namespace caravan {
@@ -57,7 +58,8 @@ Result<std::shared_ptr<SSL_CTX>> context_for(const Credentials& credentials) {
   const OpenSsl<X509> signer = parse_signer(credentials.certificate);
   const OpenSsl<EVP_PKEY> key = parse_key(credentials.key);
 
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  const std::shared_ptr<SSL_CTX> context(
+      SSL_CTX_new_ex(data_path_ciphers(), kPreferFastCipher, TLS_method()), SSL_CTX_free);
   SSL_CTX* const raw = context.get();
   if (raw == nullptr || SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") != 1 ||

@@ -28,11 +28,8 @@ class MemoryFolder final : public Folder {
     return ok();
   }
 
-  Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override {
-    RETURN_IF_ERROR(check_writable());
-    const std::span contents = files[file] = std::vector<std::byte>(size);
-    for (const auto& [offset, bytes] : extents) std::ranges::copy(bytes, &contents[offset]);
-    return ok();
+  std::unique_ptr<Draft> begin(const std::string&) override {
+    return std::make_unique<MemoryDraft>(*this);
   }
 
   Status uncache(const std::string& file) override {
@@ -61,6 +58,30 @@ class MemoryFolder final : public Folder {
   };
 
  private:
+  class MemoryDraft final : public Draft {
+   public:
+    explicit MemoryDraft(MemoryFolder& folder) : folder_(folder) {}
+
+    Status write(std::span<const Extent> extents) override {
+      for (const auto& [offset, bytes] : extents) {
+        contents_.resize(std::max(contents_.size(), offset + bytes.size()));
+        std::ranges::copy(bytes, &contents_[offset]);
+      }
+      return folder_.check_writable();
+    }
+
+    Status finish(const std::string& file, uint64_t size) override {
+      RETURN_IF_ERROR(folder_.check_writable());
+      contents_.resize(size);
+      folder_.files[file] = std::move(contents_);
+      return ok();
+    }
+
+   private:
+    MemoryFolder& folder_;
+    std::vector<std::byte> contents_;
+  };
+
   Status check_writable() const {
     return read_only ? error(Code::kInternal, "the disk is read-only") : ok();
   }

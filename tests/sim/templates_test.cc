@@ -197,7 +197,7 @@ class ReleasedFolder : public TemplatesOnDisk {
     label.mutable_header()->mutable_generated()->set_seed(made.seed);
     label.set_digest(TemplateImage(label.header(), nullptr).digest().value());
     const Arena& arena = source.agent().hypervisor().store().arena();
-    CHECK(write_template_file(source.disk, label, arena, {}).ok());
+    CHECK(TemplateDraft(source.disk, label, arena).finish(label, {}).ok());
     const auto [file, bytes] = *source.disk.files.begin();
     for (const std::string& name : names) released_[name] = bytes;
     upgraded_[file + ending] = bytes;

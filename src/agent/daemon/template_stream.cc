@@ -48,12 +48,16 @@ class PageSender {
  private:
   Status send(std::span<const std::byte> pages) {
     wire::TemplatePages header;
+    const auto page = [&](uint32_t i) { return pages.subspan(i * kPageBytes, kPageBytes); };
+    const uint32_t count = pages.size() / kPageBytes;
+    for (uint32_t i = 0; i < count; ++i) {
+      if (!get_bit(present_, next_page_++) && !is_zeros(page(i)))
+        header.set_sent(header.sent() | 1U << i);
+    }
+    if (std::cmp_equal(std::popcount(header.sent()), count)) return writer_.write(header, pages);
     payload_.clear();
-    for (uint32_t i = 0; i < pages.size() / kPageBytes; ++i) {
-      const std::span<const std::byte> page = pages.subspan(i * kPageBytes, kPageBytes);
-      if (get_bit(present_, next_page_++) || is_zeros(page)) continue;
-      header.set_sent(header.sent() | 1U << i);
-      payload_.insert(payload_.end(), page.begin(), page.end());
+    for (uint32_t i = 0; i < count; ++i) {
+      if ((header.sent() >> i & 1) != 0) payload_.insert(payload_.end(), page(i).begin(), page(i).end());
     }
     return writer_.write(header, payload_);
   }
@@ -177,6 +181,7 @@ Result<Fetched> receive_template(Host& host, Templates& templates, const Templat
   label.mutable_header()->set_disk_bytes(reply.label().header().disk_bytes());
   ASSIGN_OR_RETURN(const disk::Bases::Hold disk,
                    fetch_disk(host.disks->bases(), label.header(), *stream, order.called_off));
+  stream->read_in_bulk();
   Payload payload;
   TemplateImage image(label.header(), [&](uint32_t page, std::string& slice) {
     if (order.called_off()) return error(Code::kCancelled, "the copy was called off");

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,6 +22,16 @@ class Folder {
     std::span<const std::byte> bytes;
   };
 
+  // A file in the making, which no listing shows. Destroying it unfinished removes it, and blocks.
+  class Draft {
+   public:
+    virtual ~Draft() = default;
+
+    virtual Status write(std::span<const Extent> extents) = 0;
+    // Makes or replaces a file. What no extent has covered reads as zeros, and takes no space.
+    virtual Status finish(const std::string& file, uint64_t size) = 0;
+  };
+
   virtual ~Folder() = default;
 
   // NOT_FOUND if the folder is not there, as on a new disk or one that is not mounted.
@@ -35,8 +46,13 @@ class Folder {
   virtual Status uncache(const std::string& /*file*/) { return ok(); }
   // It is another once the file has been written or replaced. Empty if there is no telling.
   virtual std::string version(const std::string& /*file*/) { return ""; }
-  // Makes or replaces a file. What no extent covers reads as zeros, and takes no space.
-  virtual Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) = 0;
+  // `file` is as much of its name as is known. It never blocks.
+  virtual std::unique_ptr<Draft> begin(const std::string& file) = 0;
+  Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) {
+    const std::unique_ptr<Draft> draft = begin(file);
+    RETURN_IF_ERROR(draft->write(extents));
+    return draft->finish(file, size);
+  }
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // One that is not there will do.
   virtual Status remove(const std::string& file) = 0;

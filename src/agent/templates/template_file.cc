@@ -160,23 +160,37 @@ api::TemplateFile label_of(const TemplateIdentity& identity) {
   return label;
 }
 
-Result<TemplateFile> write_template_file(Folder& folder, const api::TemplateFile& label,
-                                         const Arena& arena, std::span<const FrameId> frames) {
+TemplateDraft::TemplateDraft(Folder& folder, const api::TemplateFile& label, const Arena& arena)
+    : arena_(arena),
+      has_pages_(!label.header().has_generated()),
+      draft_(folder.begin(TemplateFile{.label = label}.proper_name())) {}
+
+void TemplateDraft::catch_up(std::span<const FrameId> frames) {
+  if (!has_pages_ || !written_.ok()) return;
+  std::vector<Folder::Extent> extents;
+  for (size_t page = pages_written_, end = page + 1; page < frames.size(); page = end++) {
+    if (frames[page] == kZeroFrame) continue;
+    while (end < frames.size() && raw(frames[end]) == raw(frames[end - 1]) + 1) ++end;
+    extents.push_back(
+        {offset_of(page), {arena_.read(frames[page]).data(), (end - page) * kPageBytes}});
+  }
+  pages_written_ = frames.size();
+  if (!extents.empty()) written_ = draft_->write(extents);
+}
+
+Result<TemplateFile> TemplateDraft::finish(const api::TemplateFile& label,
+                                           std::span<const FrameId> frames) {
   TemplateFile file{.label = label, .state = TemplateFile::State::kSound};
   file.label.set_frames(frames.size() - std::ranges::count(frames, kZeroFrame));
   file.name = file.proper_name();
   FirstPage first{.length = static_cast<uint16_t>(file.label.ByteSizeLong())};
   CHECK(file.label.SerializeToArray(first.label.data(), first.label.size()));
-  if (label.header().has_generated()) frames = {};
+  const Folder::Extent label_page{0, std::as_bytes(std::span(&first, 1))};
 
-  std::vector<Folder::Extent> extents = {{0, std::as_bytes(std::span(&first, 1))}};
-  for (size_t page = 0, end = 1; page < frames.size(); page = end++) {
-    if (frames[page] == kZeroFrame) continue;
-    while (end < frames.size() && raw(frames[end]) == raw(frames[end - 1]) + 1) ++end;
-    extents.push_back(
-        {offset_of(page), {arena.read(frames[page]).data(), (end - page) * kPageBytes}});
-  }
-  RETURN_IF_ERROR(folder.write(file.name, offset_of(frames.size()), extents));
+  catch_up(frames);
+  RETURN_IF_ERROR(written_);
+  RETURN_IF_ERROR(draft_->write({&label_page, 1}));
+  RETURN_IF_ERROR(draft_->finish(file.name, offset_of(has_pages_ ? frames.size() : 0)));
   return file;
 }
 

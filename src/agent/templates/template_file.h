@@ -47,9 +47,24 @@ Result<TemplateListing> list_template_files(Folder& folder);
 // result have the same digest.
 std::vector<TemplateFile> find_template_files(Folder& folder, std::span<const std::string> names);
 
-// `frames` has one for each page, and the caller keeps them from changing.
-Result<TemplateFile> write_template_file(Folder& folder, const api::TemplateFile& label,
-                                         const Arena& arena, std::span<const FrameId> frames);
+// A template's file, which can be written while its pages are still coming. `frames` has one for
+// each page from the first on, and the caller keeps them from changing.
+class TemplateDraft {
+ public:
+  // The label may lack its digest.
+  TemplateDraft(Folder& folder, const api::TemplateFile& label, const Arena& arena);
+
+  // Writes those that it has not had yet. `finish` reports a failure.
+  void catch_up(std::span<const FrameId> frames);
+  Result<TemplateFile> finish(const api::TemplateFile& label, std::span<const FrameId> frames);
+
+ private:
+  const Arena& arena_;
+  const bool has_pages_;
+  const std::unique_ptr<Folder::Draft> draft_;
+  size_t pages_written_ = 0;
+  Status written_;
+};
 
 TemplateImage template_image_in(Folder& folder, const TemplateFile& file);
 // Reads what is left of `image`. DATA_LOSS unless it had that digest.

@@ -179,11 +179,13 @@ void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) {
 }
 
 Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
-                       Pins& frames) {
+                       Pins& frames, const FilledFrames& filled) {
+  frames.reserve(known.pages);  // Other threads read them while more are added.
   std::array<Batch, 2> batches;
   std::vector<Thread> threads;  // At the batch before.
   for (size_t turn = 0; frames.size() < known.pages; ++turn) {
     Batch& batch = batches[turn % batches.size()];
+    const std::span<const FrameId> earlier = frames.frames();
     const Status read = batch.read(host, image, known, frames);
     host.lock.unlocked([&] {
       threads.clear();
@@ -191,6 +193,8 @@ Status import_template(Host& host, TemplateImage& image, const TemplateIdentity&
       if (frames.size() == known.pages || !batch.is_worth_threads())
         return batch.finish_here(host, image);
       threads = batch.start(host, image);
+      if (filled)
+        threads.emplace_back(host.platform, "templates", [&filled, earlier] { filled(earlier); });
     });
     if (read == out_of_frames()) {
       frames.drop(frames.size());

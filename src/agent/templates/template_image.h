@@ -63,9 +63,11 @@ void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) REQ
 
 // Pins a frame for each page, in order, and releases the lock for each slice. Frames of `known`
 // that are here already are used again if their bytes are right: for those that came with a
-// migration, there is only a peer's word.
+// migration, there is only a peer's word. `filled`, if there is one, is given all that have their
+// bytes so far, now and then, on a thread of its own.
+using FilledFrames = std::function<void(std::span<const FrameId>)>;
 Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
-                       Pins& frames) REQUIRES(host_lock);
+                       Pins& frames, const FilledFrames& filled) REQUIRES(host_lock);
 // Makes those frames a held template, unless it is one already.
 Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames)
     REQUIRES(host_lock);

@@ -38,14 +38,14 @@ Status TemplateRecord::report_and_load() {
   return shelf_.copy(meant->digest) ? ok() : report();
 }
 
-Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames, Origin origin) {
+Status TemplateRecord::keep(const api::TemplateFile& label, const Pins& frames, TemplateDraft& draft, Origin origin) {
   const TemplateIdentity identity = identity_of(label);
   if (const auto own = shelf_.copy(); own && own != identity)
     return template_name_taken(identity.name);
   const bool is_new = !shelf_.may_have(identity.digest);
   if (is_new) shelf_.arriving = identity.digest;
   const absl::Cleanup arrived = [&]() REQUIRES(host_lock) { shelf_.arriving.clear(); };
-  if (const Status written = shelf_.write(label, frames.frames()); !written.ok()) {
+  if (const Status written = shelf_.write(label, frames.frames(), draft); !written.ok()) {
     return error(written.code(), "host {} cannot keep template {} on disk: {}", host_.name(),
                  identity.name, message_of(written));
   }

@@ -33,7 +33,7 @@ class TemplateRecord {
 
   enum class Origin { kCreated, kFetched };
   // Finishes the file, records it, and holds the frames.
-  Status keep(const api::TemplateFile& label, const Pins& frames, Origin origin)
+  Status keep(const api::TemplateFile& label, const Pins& frames, TemplateDraft& draft, Origin origin)
       REQUIRES(host_lock);
   // FAILED_PRECONDITION for what may be the fleet's last copy of those bytes, unless `force`.
   Status remove(const std::string& digest, bool force) REQUIRES(host_lock);

@@ -35,14 +35,14 @@ records::Template record_of(const TemplateIdentity& identity) {
 }
 
 Status read_template_in(Host& host, const api::TemplateFile& label, TemplateImage& image,
-                        Pins& frames) {
+                        Pins& frames, const FilledFrames& filled) {
   // An attempt that must fail would take the guests' last free frames first.
   const TemplateIndex::Entry* const part = host.store().templates().find(identity_of(label));
   const uint64_t room =
       host.store().available() + (part != nullptr ? host.store().frames_of(*part) : 0);
   if (label.frames() > room && !host.hypervisor.vms().empty())
     return host.out_of_memory("template " + label.header().name(), label.frames());
-  RETURN_IF_ERROR(import_template(host, image, identity_of(label), frames));
+  RETURN_IF_ERROR(import_template(host, image, identity_of(label), frames, filled));
   return without_lock(host, [&] { return check_digest(image, label.digest()); });
 }
 
@@ -213,12 +213,12 @@ void TemplateShelf::expect(const records::Template& copy) {
   if (is_new) note_failure(copy.digest(), error(Code::kNotFound, "it has not been found"));
 }
 
-Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames) {
+Status TemplateShelf::write(const api::TemplateFile& label, std::span<const FrameId> frames, TemplateDraft& draft) {
   if (host_.disks != nullptr && host_.disks->base_of(frames) != disk_of(label.header()))
     return error(Code::kDataLoss, "template {} has come without the disk that it names", name_);
   ASSIGN_OR_RETURN(const TemplateFile file, without_lock(host_, [&]() -> Result<TemplateFile> {
                      RETURN_IF_ERROR(folder_.forget_removal(name_));
-                     return write_template_file(folder_, label, host_.store().arena(), frames);
+                     return draft.finish(label, frames);
                    }));
   const TemplateFile before = std::exchange(files_[label.digest()], file);
   // If that one stays, the next agent removes it.
@@ -408,7 +408,10 @@ Status TemplateShelf::write_from_memory() {
   const std::span<const FrameId> frames = entry()->frames.slots();
   TemplateImage image = template_image_of(host_, frames);
   RETURN_IF_ERROR(without_lock(host_, [&] { return check_digest(image, label.digest()); }));
-  RETURN_IF_ERROR(write(label, frames));
+  std::optional<TemplateDraft> draft(std::in_place, folder_, label, host_.store().arena());
+  const Status written = write(label, frames, *draft);
+  host_.lock.unlocked([&] { draft.reset(); });
+  RETURN_IF_ERROR(written);
   ++repairs_;
   warn_of_template(host_, name_, "its file is written again, from memory");
   return ok();

@@ -59,7 +59,7 @@ class TemplateShelf {
   // The host is known to have had this copy. Its file counts as unreadable, unless it has been
   // found.
   void expect(const records::Template& copy) REQUIRES(host_lock);
-  Status write(const api::TemplateFile& label, std::span<const FrameId> frames) REQUIRES(host_lock);
+  Status write(const api::TemplateFile& label, std::span<const FrameId> frames, TemplateDraft& draft) REQUIRES(host_lock);
   // Holds the file's bytes in memory. If that fails, the file says so.
   void load(const std::string& digest) REQUIRES(host_lock);
   // An untagged copy leaves memory, so this fails if it cannot have a file.
@@ -121,7 +121,7 @@ records::Template record_of(const TemplateIdentity& identity);
 
 // Pins a frame for each page of `image`. DATA_LOSS unless it has the digest that `label` gives.
 Status read_template_in(Host& host, const api::TemplateFile& label, TemplateImage& image,
-                        Pins& frames) REQUIRES(host_lock);
+                        Pins& frames, const FilledFrames& filled = {}) REQUIRES(host_lock);
 
 void warn_of_template(Host& host, const std::string& name, const std::string& what)
     REQUIRES(host_lock);

@@ -83,28 +83,30 @@ Result<api::Template> Templates::create(const std::function<bool(api::TemplatePi
   if (known.ok()) label.set_digest(known->digest);
   if (known.ok() && known->pages != header.pages()) return template_name_taken(header.name());
 
+  TemplateDraft draft(folder_, label, host_.store().arena());
   const Locked locked(host_.lock);
   TemplateImage image = uploaded_image(piece, read);
   Pins frames(host_.store());
-  RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
+  RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames, std::bind_front(&TemplateDraft::catch_up, &draft)));
   RETURN_IF_ERROR(without_lock(host_, [&] { return check_upload_is_over(header, read); }));
   ASSIGN_OR_RETURN(*label.mutable_digest(), image.digest());
   if (known.ok() && known->digest != label.digest()) return template_name_taken(header.name());
-  return keep(label, frames, Origin::kCreated);
+  return keep(label, frames, draft, Origin::kCreated);
 }
 
 Result<api::Template> Templates::import_copy(const api::TemplateFile& label, TemplateImage& image) {
+  TemplateDraft draft(folder_, label, host_.store().arena());
   const Locked locked(host_.lock);
   Pins frames(host_.store());
-  RETURN_IF_ERROR(read_template_in(host_, label, image, frames));
-  return keep(label, frames, Origin::kFetched);
+  RETURN_IF_ERROR(read_template_in(host_, label, image, frames, std::bind_front(&TemplateDraft::catch_up, &draft)));
+  return keep(label, frames, draft, Origin::kFetched);
 }
 
-Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins& frames,
+Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins& frames, TemplateDraft& draft,
                                       Origin origin) {
   const Exclusive state(*this, label.header().name());
   const bool is_new = state->provisional = !state->shelf.may_have(label.digest());
-  RETURN_IF_ERROR(state->record.keep(label, frames, origin));
+  RETURN_IF_ERROR(state->record.keep(label, frames, draft, origin));
   if (!is_new) state->undoable.reset();
   state->only_fetched = is_new && origin == Origin::kFetched;
   return state->shelf.describe(identity_of(label));

@@ -120,7 +120,7 @@ class Templates {
   std::shared_ptr<State> state_of(const std::string& name) REQUIRES(host_lock);
   std::vector<std::string> names() const REQUIRES(host_lock);
   api::TemplateList make_final(const api::TemplateList& checked);
-  Result<api::Template> keep(const api::TemplateFile& label, const Pins& frames,
+  Result<api::Template> keep(const api::TemplateFile& label, const Pins& frames, TemplateDraft& draft,
                              TemplateRecord::Origin origin) REQUIRES(host_lock);
   Status remove_in_turn(State& state, bool force, const std::string& digest = "")
       REQUIRES(host_lock);

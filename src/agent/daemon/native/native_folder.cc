@@ -97,47 +97,105 @@ std::vector<std::string> NativeFolder::hung() const {
   return files;
 }
 
-Status NativeFolder::write_and_sync(const fs::path& path, uint64_t size,
-                                    std::span<const Extent> extents, Call& call) {
-  ASSIGN_OR_RETURN(const Fd file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
-  // The disk is given each slice at once, and only so many are under way, so that no call is long.
-  constexpr size_t kSlicesUnderWay = 8;
-  std::deque<uint64_t> slice_ends;
-  const auto await_slices = [&](size_t left) {
-    for (; slice_ends.size() > left; slice_ends.pop_front()) {
+// The disk is given each slice at once, and only so many are under way, so that no call is long.
+class NativeFolder::NativeDraft final : public Folder::Draft {
+ public:
+  NativeDraft(NativeFolder& folder, const std::string& file) : folder_(folder), file_(file) {
+    const MutexLock lock(folder_.mutex_);
+    for (int twin = 2; !folder_.drafts_.insert(name_).second; ++twin)
+      name_ = fmt::format("{}~{}{}", file, twin, kDraft);
+  }
+  NativeDraft(const NativeDraft&) = delete;
+  NativeDraft& operator=(const NativeDraft&) = delete;
+  ~NativeDraft() override {
+    if (exists_) {
+      const Call call(folder_, file_);
+      ::unlink(path().c_str());
+      written_ = {};
+    }
+    const MutexLock lock(folder_.mutex_);
+    folder_.drafts_.erase(name_);
+  }
+
+  Status write(std::span<const Extent> extents) override {
+    Call call(folder_, file_);
+    RETURN_IF_ERROR(open(call));
+    for (auto [offset, bytes] : extents) {
+      while (!bytes.empty()) {
+        const size_t most = std::min<uint64_t>(bytes.size(), kSliceBytes - unsynced_);
+        call.next_step(most);
+        const ssize_t count =
+            ::pwrite(written_.get(), bytes.data(), most, static_cast<off_t>(offset));
+        if (count <= 0) return failure();
+        offset += count;
+        bytes = bytes.subspan(count);
+        unsynced_ += count;
+        if (unsynced_ == kSliceBytes) RETURN_IF_ERROR(end_slice(offset, call));
+      }
+    }
+    return ok();
+  }
+
+  Status finish(const std::string& file, uint64_t size) override {
+    Call call(folder_, file_);
+    RETURN_IF_ERROR(open(call));
+    RETURN_IF_ERROR(await_slices(0, call));
+    call.next_step(unsynced_);
+    if (::ftruncate(written_.get(), static_cast<off_t>(size)) != 0 || ::fsync(written_.get()) != 0)
+      return failure();
+    uncache_up_to(size);
+    call.next_step();
+    RETURN_IF_ERROR(folder_.rename(name_, file));
+    exists_ = false;
+    return ok();
+  }
+
+ private:
+  fs::path path() const { return folder_.path_ / name_; }
+  Status failure() const { return os_error("cannot write {}", path().string()); }
+
+  Status open(Call& call) {
+    if (written_) return ok();
+    RETURN_IF_ERROR(make_durable_folder(folder_.path_, [&] { call.next_step(); }));
+    RETURN_IF_ERROR(folder_.lock_.hold());
+    exists_ = true;
+    ASSIGN_OR_RETURN(written_, open_file(path(), O_WRONLY | O_CREAT | O_TRUNC));
+    return ok();
+  }
+
+  Status end_slice(uint64_t end, Call& call) {
+    constexpr size_t kSlicesUnderWay = 8;
+    call.next_step(std::exchange(unsynced_, 0));
+    slice_ends_.push_back(end);
+    if (::sync_file_range(written_.get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0) return failure();
+    return await_slices(kSlicesUnderWay, call);
+  }
+
+  Status await_slices(size_t left, Call& call) {
+    for (; slice_ends_.size() > left; slice_ends_.pop_front()) {
       call.next_step(kSliceBytes);
-      if (::sync_file_range(file.get(), 0, static_cast<off_t>(slice_ends.front()),
+      if (::sync_file_range(written_.get(), 0, static_cast<off_t>(slice_ends_.front()),
                             SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE |
                                 SYNC_FILE_RANGE_WAIT_AFTER) != 0)
-        return false;
+        return failure();
+      uncache_up_to(slice_ends_.front());
     }
-    return true;
-  };
-  uint64_t unsynced = 0;
-  for (auto [offset, bytes] : extents) {
-    while (!bytes.empty()) {
-      const size_t most = std::min<uint64_t>(bytes.size(), kSliceBytes - unsynced);
-      call.next_step(most);
-      const ssize_t count = ::pwrite(file.get(), bytes.data(), most, static_cast<off_t>(offset));
-      if (count <= 0) return os_error("cannot write {}", path.string());
-      offset += count;
-      bytes = bytes.subspan(count);
-      unsynced += count;
-      if (unsynced < kSliceBytes) continue;
-      call.next_step(std::exchange(unsynced, 0));
-      slice_ends.push_back(offset);
-      if (::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0 ||
-          !await_slices(kSlicesUnderWay))
-        return os_error("cannot write {}", path.string());
-    }
+    return ok();
   }
-  if (!await_slices(0)) return os_error("cannot write {}", path.string());
-  call.next_step(unsynced);
-  if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0 || ::fsync(file.get()) != 0)
-    return os_error("cannot write {}", path.string());
-  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // The host has these bytes already.
-  return ok();
-}
+
+  // The host has these bytes already.
+  void uncache_up_to(uint64_t end) const {
+    ::posix_fadvise(written_.get(), 0, static_cast<off_t>(end), POSIX_FADV_DONTNEED);
+  }
+
+  NativeFolder& folder_;
+  const std::string file_;
+  std::string name_ = file_ + kDraft;
+  bool exists_ = false;  // Under that name.
+  Fd written_;
+  uint64_t unsynced_ = 0;
+  std::deque<uint64_t> slice_ends_;
+};
 
 NativeFolder::NativeFolder(const fs::path& path)
     : path_(absolute_path(path)), lock_(path_, O_RDONLY | O_DIRECTORY) {
@@ -209,17 +267,8 @@ std::string NativeFolder::version(const std::string& file) {
                      status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
-Status NativeFolder::write(const std::string& file, uint64_t size,
-                           std::span<const Extent> extents) {
-  Call call(*this, file);
-  RETURN_IF_ERROR(make_durable_folder(path_, [&] { call.next_step(); }));
-  RETURN_IF_ERROR(lock_.hold());
-  const std::string draft = file + kDraft;
-  Status written = write_and_sync(path_ / draft, size, extents, call);
-  call.next_step();
-  if (written.ok()) written = rename(draft, file);
-  if (!written.ok()) ::unlink((path_ / draft).c_str());
-  return written;
+std::unique_ptr<Folder::Draft> NativeFolder::begin(const std::string& file) {
+  return std::make_unique<NativeDraft>(*this, file);
 }
 
 Status NativeFolder::rename(const std::string& from, const std::string& to) {

@@ -2,8 +2,9 @@
 
 #include <filesystem>
 #include <functional>
-
 #include <map>
+#include <set>
+
 #include "agent/daemon/native/path_lock.h"
 #include "agent/host/folder.h"
 #include "base/clock.h"
@@ -29,7 +30,7 @@ class NativeFolder final : public Folder {
   Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) override;
   Status uncache(const std::string& file) override;
   std::string version(const std::string& file) override;
-  Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;
+  std::unique_ptr<Draft> begin(const std::string& file) override;
   Status rename(const std::string& from, const std::string& to) override;
   Status remove(const std::string& file) override;
   void note_removed(const std::string& what) override;
@@ -39,14 +40,13 @@ class NativeFolder final : public Folder {
 
  private:
   class Call;
-
-  static Status write_and_sync(const std::filesystem::path& path, uint64_t size,
-                               std::span<const Extent> extents, Call& call);
+  class NativeDraft;
 
   const std::filesystem::path path_;
   PathLock lock_;
   mutable Mutex mutex_;
   std::map<const Call*, Instant> calls_due_ GUARDED_BY(mutex_);
+  std::set<std::string> drafts_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

@@ -39,12 +39,11 @@ class Fork final : public Reclaimable {
   }
 
   Status stream(const std::string& name, const ChunkWriter& write) REQUIRES(host_lock) {
-    while (!chunks_.empty() && !gave_way_) {
+    for (api::Chunk chunk; !chunks_.empty() && !gave_way_; chunk.clear_data()) {
       std::unique_ptr<Pins> pins = std::move(chunks_.front());
       chunks_.pop_front();
       Status written;
       host_.lock.unlocked([&] {
-        api::Chunk chunk;
         chunk.mutable_data()->reserve(pins->size() * kPageBytes);
         host_.store().arena().visit(pins->frames(), [&](size_t, PageView page) {
           chunk.mutable_data()->append(reinterpret_cast<const char*>(page.data()), page.size());

@@ -112,12 +112,11 @@ Status upload(const disk::ChunkSource& chunks, grpc::ClientWriter<api::TemplateP
 
 Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to,
               Watchdog& watchdog) {
-  while (true) {
+  for (api::TemplatePiece piece;;) {
     ASSIGN_OR_RETURN(const std::string data, pages());
     if (data.empty()) return ok();
     for (size_t done = 0; done < data.size(); done += kPieceBytes) {
-      api::TemplatePiece piece;
-      piece.set_data(data.substr(done, kPieceBytes));
+      piece.mutable_data()->assign(data, done, kPieceBytes);
       if (!watchdog.await([&] { return to.Write(piece); })) return ok();
     }
   }

@@ -52,7 +52,7 @@ def one(spec):
         return f"qemu {r['drain_s']} pause{r['pause_ms']} stale{r['stale_pages']}"
     path = next(p for d in ("scenarios", "bench") for p in glob.glob(f"{root}/{d}/{words[0]}.toml"))
     flags = [y for x in words[2:] if x.startswith("--") for y in x.split("=")]
-    env = os.environ | dict(x.split("=") for x in words if re.match("[A-Z]+=", x))
+    env = os.environ | dict(x.split("=", 1) for x in words if re.match("[A-Z_]+=", x))
     opt = dict(x.split(":") for x in words if ":" in x)
     if "trace" in opt:
         env["TRACE"] = "/dev/shm/data-trace"
@@ -72,7 +72,7 @@ def one(spec):
     line = (f"{spec.replace(' --mbit=0', '').replace(' --rtt=0ms', '')}: {r['drain_seconds']:.2f}s lim{r.get('limit_seconds') or 0:.2f} fl{r['over_floor'] or 0:.3f} {g:.1f}G"
         f" cpu{s['agent_processor_seconds']/g:.2f}+{d['agent_processor_seconds']/g:.2f} cores{s['agent_cores']:.2f}+{d['agent_cores']:.2f}"
         f" st{r['stall_ms']['max']:.0f}/{r['stall_ms']['median']:.0f} r{r['reply_ms']['p50']:.2f}/{r['reply_ms']['p99']:.0f} k{r['work_kept']['min']*100:.1f}"
-        f" stolen{r['stolen_cores']:.1f} {r['state'][:6]} {'V' if r['verified'] else str(r['problems'])[:150]}")
+        f" stolen{r['stolen_cores']:.1f} {r['state'][:6]} {'V' if r['verified'] else str(r['problems'])[2:40]}")
     if t: line += f" t{t['admitted']:.2f}/{t['first_bytes']:.2f}/{t['bytes']['last']:.2f}"
     if p.changed: line += f" n{p.changed}"
     if "table" in words and t: line += "\n" + re.sub(r"(\.\d\d)\d+", r"\1", json.dumps(t, separators=(",", ":")).replace('"', ""))

@@ -190,6 +190,7 @@ class Trial {
 
   Status verify() {
     const Instant start = Clock::now();
+    if (knob("V", 0) == 0) return result_.note(invalid("unverified")), ok();
     result_.note(check_state(testbed_, baseline_, clients_, result_));
     RETURN_IF_ERROR(read_hosts(&HostFigures::after));
     check_outcome(testbed_.options(), result_);

@@ -13,6 +13,7 @@
 #include "security/dialling.h"
 #include "security/x509.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -143,6 +144,7 @@ grpc::ChannelArguments arguments_for(Duration ping_interval, Duration ping_timeo
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxApiMessageBytes);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  if (int n = knob("LOOK", 0)) arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, n << 10), arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   // So that a new channel does not inherit the back-off of an old one.
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, in_ms(100ms));
@@ -175,6 +177,7 @@ void configure_agent_server(grpc::ServerBuilder& builder) {
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS,
                              in_ms(kAgentPingInterval / 2));
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  if (int n = knob("LOOK", 0)) builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, n << 10), builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   // A client that vanishes must not hold a thread and a VM's snapshot for good.
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, in_ms(30s));
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);

@@ -5,10 +5,11 @@
 #include <optional>
 #include <vector>
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
-constexpr uint32_t kChunkPages = 256;
+const uint32_t kChunkPages = knob("CHUNK", 256);
 
 // The frames of a guest's pages as they once were, which are let go as they are read.
 class Fork final : public Reclaimable {

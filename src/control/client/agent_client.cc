@@ -17,6 +17,7 @@
 #include "security/order_numbers.h"
 #include "security/signs.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -25,7 +26,7 @@ namespace {
 constexpr uint64_t kWalkBytes = 2 * kGiB;
 constexpr uint64_t kMakingBytes = 32 * kGiB;
 // Each piece of an upload that has gone out is a sign of progress, even on a narrow link.
-constexpr size_t kPieceBytes = 64 * kKiB;
+const size_t kPieceBytes = knob("PIECE", 64) * kKiB;
 
 // A host's words reach the operator's terminal directly, as well as through etcd. An enum's value
 // that we lack is let through, since the agent may be newer than we are.

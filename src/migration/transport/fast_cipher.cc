@@ -16,6 +16,7 @@
 
 #include "base/check.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -175,6 +176,7 @@ int start_provider(const OSSL_CORE_HANDLE*, const OSSL_DISPATCH*, const OSSL_DIS
 
 OSSL_LIB_CTX* data_path_ciphers() {
   // Intel's library needs these, and an emulated processor may lack them.
+  if (knob("CIPHER", 1) == 0) return nullptr;
   if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul") ||
       !__builtin_cpu_supports("sse4.2"))
     return nullptr;

@@ -6,12 +6,14 @@
 
 #include "base/release.h"
 #include "cli/follow.h"
+#include "cli/ignorance.h"
 #include "cli/views/drain_report.h"
 #include "control/client/parallel.h"
 #include "control/client/unsettled.h"
 #include "control/placement/site.h"
 #include "plan/drain_plan.h"
 #include "plan/placement.h"
+#include "registry/records/keys.h"
 
 namespace caravan {
 namespace {
@@ -21,6 +23,7 @@ struct Job {
   Wish wish;
   std::optional<AgentClient> agent;  // Found early, because etcd may be away afterwards.
   Cordon before = Cordon::kNone;
+  std::optional<Client> orderer;  // The turns of `given` use its store.
   Result<GivenOrder> given = absl::UnknownError("it has had no order");
 };
 
@@ -37,7 +40,11 @@ Wish wish_for(const std::string& host, const DrainFlags& flags, Instant since) {
   return wish;
 }
 
-void give(const Client& client, Job& job) {
+void give(const Client& usual, Job& job) {
+  std::vector ends = {KeyRange::under(keys::host(job.wish.source))};
+  if (const std::string& to = job.wish.order.destination(); !to.empty())
+    ends.push_back(KeyRange::under(keys::host(to)));
+  const Client& client = job.orderer.emplace(usual.reading_ahead(std::move(ends)));
   job.given = [&]() -> Result<GivenOrder> {
     ASSIGN_OR_RETURN(job.agent, client.agent(job.wish.source));
     if (client.is_direct() && only_saves(job.wish.order)) return give_order(client, job.wish);
@@ -94,6 +101,8 @@ Result<Fleet> select_hosts(const Client& client, const DrainFlags& flags) {
     chosen[name] = as_published(entry);
   }
   if (!flags.selector.empty()) {
+    RETURN_IF_ERROR(check_every_host_known(client.store(), "tell which hosts match the selector",
+                                           /*ordered=*/true));
     ASSIGN_OR_RETURN(chosen, read_fleet(client));
     std::erase_if(chosen, [&](const auto& host) { return !matches(host.second, flags.selector); });
   }

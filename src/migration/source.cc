@@ -38,7 +38,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
       protocol_(begin(group)),
       exporter_(*this, protocol_, order.options, order.seed, order.make_planner),
       lender_(*this, protocol_, order.seed),
-      forwarder_(*this, protocol_),
+      forwarder_(*this, protocol_, exporter_),
       report_(*this, protocol_, exporter_, lender_, order.status) {
   set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
                                                  : policy::kDefaultMaxStall);
@@ -202,10 +202,7 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   note_waits();
   if (silent_for() > lease()) report_.note_silence();
   keep_clients_for_last_replies();
-  forwarder_.tick(exporter_.link_bytes_per_s(), exporter_.capped(),
-                  static_cast<double>(exporter_.bandwidth_bits_per_s()) / 8,
-                  exporter_.sender().frames_left() * kPageBytes);
-  if (forwarder_.clients_outrun_link()) exporter_.note_clients_outrun_link();
+  forwarder_.tick();
   for (const GuestIndex guest : guests_held(protocol_, look()))
     heartbeat.add_guests_held(raw(guest));
   mourn_those_at_home();
@@ -283,7 +280,8 @@ bool Source::stalled() const {
 // without its memory must end the migration now.
 void Source::mourn_those_at_home() {
   for (const GuestIndex guest : mortals()) {
-    if (!group()[guest]->alive() && !protocol_.state().facts.trouble &&
+    if (!group()[guest]->alive() && !group()[guest]->outlives_process() &&
+        !protocol_.state().facts.trouble &&
         is<source_loan::Home, source_loan::Reconciling>(protocol_.loan(guest)))
       tell(Died{guest});
   }
@@ -324,9 +322,10 @@ void Source::hand_over_due() {
          exporter_.due(ready >= needed && (in_turns || may_stand_together()))) {
       if (!on_loan && ready != Readiness::kForAny) {
         tell(ProbeWanted{});
-      } else if ((on_loan || is_ready_to_stand(guest)) && (!in_turns || takes_turn(guest))) {
-        tell(Due{guest, on_loan});
+        break;
       }
+      if ((on_loan || is_ready_to_stand(guest)) && (!in_turns || takes_turn(guest)))
+        tell(Due{guest, on_loan});
     }
   } while (pausing_.size() > before);
   Guests paused;
@@ -396,6 +395,7 @@ void Source::carry_out(HandOver handover) {
   Vm& vm = *group()[handover.guest];
   if (handover.loan > 1) spdlog::info("migration={} vm={} is handed over again", id_, vm.name());
   vm.become(copy_state::Lent{.before_leave = true});
+  vm.execution().lay_up();
   pausing_.erase(handover.guest);
   advanced_at_ = now();
   exporter_.hand_over(handover.guest);

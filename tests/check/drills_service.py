@@ -5,14 +5,16 @@ No fault destroys a copy. A host loses its power only once Caravan has said that
 
 import collections
 import concurrent.futures
+import functools
 import random
+import shutil
 import signal
 import time
 import types
 from time import monotonic as now
 
 from cluster import CAP_FRAMES, wait_for
-from drills_emptying import ORDER_FAULTS, leave_room, ledgers_on_a, rounds, running, strike
+from drills_emptying import ORDER_FAULTS, SECONDS, leave_room, ledgers_on_a, rounds, running, strike
 from plan import DESTINATION_POINTS, MODES, SOURCE_POINTS
 from record import HOSTS, Record
 
@@ -102,26 +104,19 @@ def to_disk_ledger(stage):
     return rounds(stage, one_to_disk, *KEYS)
 
 
-def shut_down_in_a_move(stage, vms, saw, mbit):
-    """Either host of a move, or both, shuts down at some step of it, as systemd would have it."""
+def shut_down(stage, hosts, saw, apart=0, point=None, release=lambda: None, faults=True):
+    """They shut down as systemd would have it, perhaps under a fault. Each is then switched off."""
     rng, cluster = stage.rng, stage.cluster
-    point = rng.choice((*SOURCE_POINTS, *DESTINATION_POINTS, None, None))
-    holder = "b" if point in DESTINATION_POINTS else "a"
-    marker = cluster.scratch / f"points-{holder}" / str(point)
-    marker.touch()
-    flags = ["--mode", rng.choice(MODES), "--commit", rng.choice(("group", "each")), "--detach"]
-    stage.must("drain", "a", "--to", "b", "--bandwidth", f"{mbit}mbit", *flags)
-    wait_for(lambda: cluster.is_stopped(holder), 15 if point else rng.uniform(0, 1.5), 0.002)
-    marker.unlink(missing_ok=True)
-    if rng.random() < 0.5:
+    if faults and rng.random() < 0.5:
         kinds = "cut reset no_etcd no_etcd_replies isolate member_kill etcd_freeze".split()
         strike(stage, rng.choice(kinds), *rng.sample("ab", 2))
-    agents = {host: cluster.processes[host] for host in rng.choice(("a", "b", "ab"))}
+    agents = {host: cluster.processes[host] for host in hosts}
     stage.note("disturbance", kind="shutdown", host=list(agents), point=point)
     for agent in agents.values():
         cluster.ended_by_us.add(agent)
         agent.send_signal(signal.SIGPWR)
-    cluster.processes[holder].send_signal(signal.SIGCONT)
+        time.sleep(apart)
+    release()
 
     def all_are_off():
         for host in [host for host, agent in agents.items() if agent.poll() is not None]:
@@ -131,13 +126,28 @@ def shut_down_in_a_move(stage, vms, saw, mbit):
         return not agents
 
     outages = []
-    wait_for(all_are_off, rng.choice((1, 8)), 0.005)
+    wait_for(all_are_off, rng.choice((1, 8) if faults else (1, 8, 40)), 0.005)
     stage.healing.close()
     wait_for(all_are_off, 20, 0.005)
     while outages:  # One that waits for its peer gets that back.
         outages.pop().__exit__(None, None, None)
         wait_for(all_are_off, 60 * (not outages), 0.005)
     saw["hung"] += [f"the shutdown of {host} at {point}" for host in agents]
+
+
+def shut_down_in_a_move(stage, vms, saw, mbit):
+    """Either host of a move, or both, shuts down at some step of it."""
+    rng, cluster = stage.rng, stage.cluster
+    point = rng.choice((*SOURCE_POINTS, *DESTINATION_POINTS, None, None))
+    holder = "b" if point in DESTINATION_POINTS else "a"
+    marker = cluster.scratch / f"points-{holder}" / str(point)
+    marker.touch()
+    flags = ["--mode", rng.choice(MODES), "--commit", rng.choice(("group", "each")), "--detach"]
+    stage.must("drain", "a", "--to", "b", "--bandwidth", f"{mbit}mbit", *flags)
+    wait_for(lambda: cluster.is_stopped(holder), 15 if point else rng.uniform(0, 1.5), 0.002)
+    marker.unlink(missing_ok=True)
+    release = functools.partial(cluster.processes[holder].send_signal, signal.SIGCONT)
+    shut_down(stage, rng.choice(("a", "b", "ab")), saw, point=point, release=release)
     take_stock(stage, vms, saw)
 
 
@@ -149,6 +159,45 @@ def one_shutdown(stage, saw):
 def shutdown_ledger(stage):
     """A host shuts down in mid-drain, perhaps under a fault, and loses its power at the end."""
     return rounds(stage, one_shutdown, *KEYS)
+
+
+def one_stranded_save(stage, saw):
+    rng, cluster = stage.rng, stage.cluster
+    vm = stage.vm(clients=False)
+    assert stage.ask(vm.address, "SET", 0, "before") == "OK"
+    stage.hold_at(point := rng.choice(("confirming", "confirmed")), vm)
+    strike(stage, "power_off", "b")
+    if rng.random() < 0.5:
+        stage.heal()
+    for _ in range(rng.randint(1, 2)):
+        time.sleep(rng.choice((0, 1, 5)))
+        shut_down(stage, "a", saw, point=point)
+        stage.heal()
+    shutil.rmtree(cluster.scratch / "a.old")
+    cluster.back_up_folder("a")
+
+    def runs():
+        return running(stage) or stage.command("vm", "revive", vm.name, "--host", "a")["code"] == 0
+
+    wait_for(runs, 30, 1)
+    if take_stock(stage, [vm], saw):
+        address = stage.shown(vm)["address"]
+        saw["lost"] += [vm.name] * (stage.ask(address, "GET", 0) != "before")
+        assert stage.ask(address, "SET", 0, "since") == "OK"
+        strike(stage, "power_off", "a")
+        cluster.replace_folder("a", "old")
+        stage.heal()
+        if wait_for(runs, 3, 1):
+            saw["untrue"].append(f"{vm.name} runs again from an old disk, without --force")
+    stage.clear()
+
+
+def stranded_saves(stage):
+    """A destination dies as it confirms, and the source shuts down with the only copy."""
+    saw, until = collections.defaultdict(list), now() + SECONDS
+    while now() < until:
+        one_stranded_save(stage, saw)
+    return {key: saw[key] for key in ("lost", "executed", "disorder", "ends", *KEYS)}
 
 
 def one_roll(stage, saw):
@@ -279,4 +328,11 @@ def busy_saves(stage):
     return {key: saw[key] for key in ("lost", "executed", "disorder", "ends", *KEYS)}
 
 
-DRILLS = (busy_saves, to_disk_ledger, shutdown_ledger, roll_ledger, rebalance_ledger)
+DRILLS = (
+    busy_saves,
+    to_disk_ledger,
+    shutdown_ledger,
+    stranded_saves,
+    roll_ledger,
+    rebalance_ledger,
+)

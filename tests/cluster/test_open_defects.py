@@ -1,17 +1,13 @@
 """Defects of journal/open.md that take a fleet to show. Each test is expected to fail."""
 
-import signal
-
 import test_rivals
 import test_second_copies
 from harness import FAILED, apply_herd, wait_until
 from harness.gate import host_call
 from harness.watched_members import WatchedMembers
-from test_amnesia import create
 from test_fates import reboot
 from test_known_defects import known_defect, promise
 from test_old_disks import flip_a_bit
-from test_saves import shut_down
 from test_second_copies import drain_until, wait_for_quarantine
 from test_strays import reinstall_alone
 
@@ -24,16 +20,6 @@ def comes_true(condition, within_s):
         return wait_until(condition, "it", within_s)
     except AssertionError:
         return False
-
-
-@known_defect("by every sign that is a second host on the machine")
-def test_a_host_with_a_new_name_folder_and_address_is_not_empty(cluster):
-    a, _ = cluster.add_hosts("a", "b")
-    create(cluster, "vm", "a")
-    a.kill_agent(signal.SIGTERM)
-    cluster.add_host("oslo")
-    drain = cluster.cli("drain", "oslo", "--to", "b", expect=None)
-    promise(not drain["source_empty"], "its machine runs a VM")
 
 
 @known_defect("etcd's database has no checksums, and it has nobody to ask")
@@ -100,16 +86,3 @@ def test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end(cluster
     a.wait_for_log("has not said whether it runs")
     listed = comes_true(lambda: id in str(cluster.cli("migration", "list")), within_s=5)
     promise(listed, "no listing has it")
-
-
-@known_defect("a save takes only the host's own VMs")
-def test_a_shutdown_saves_a_copy_in_quarantine_that_is_the_only_one(cluster, hosts, vm):
-    a, b = hosts
-    drain_until(cluster, "confirmed")
-    reboot(b)
-    wait_for_quarantine(a, vm)
-    shut_down(a)
-    a.start()
-    revival = ("vm", "revive", vm, "--host", "a")
-    kept = comes_true(lambda: cluster.cli.run(*revival, expect=None).returncode == 0, within_s=5)
-    promise(kept, "the VM is lost")

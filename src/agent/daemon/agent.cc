@@ -10,6 +10,7 @@
 #include "agent/daemon/cap.h"
 #include "agent/daemon/disk_stream.h"
 #include "agent/daemon/drain_service.h"
+#include "agent/daemon/going_down.h"
 #include "agent/daemon/housekeeping.h"
 #include "agent/daemon/native/memo_file.h"
 #include "agent/daemon/native/native_folder.h"
@@ -25,7 +26,6 @@
 #include "agent/drain/shutdown.h"
 #include "agent/host/sync_loop.h"
 #include "agent/migrations/settlement.h"
-#include "agent/saves/saving.h"
 #include "agent/vms/census.h"
 #include "agent/vms/reconciler.h"
 #include "agent/vms/unmade_vms.h"
@@ -308,8 +308,7 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
   if (!host_goes_down(endings)) return;
   spdlog::info("the host is going down, so its VMs are saved");
   take_no_more_vms(parts.host);
-  parts.migrations.cancel_all(fmt::format("host {} is going down", parts.host.name()));
-  save_all_that_can_be(parts.saves);
+  save_before_going_down(parts.migrations, parts.saves);
 }
 
 [[noreturn]] void live(const AgentOptions& options, Parts& parts, SyncLoop& loop, EventLog& events,
@@ -357,12 +356,12 @@ void save_vms_if_host_goes_down(Parts& parts, const sigset_t& endings) {
 // Until then it serves its residents, and can save and resume them.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Migrations& migrations,
                         Cached<api::Census>& census, Ports& ports, GuestPorts& guest_ports,
-                        Orphans& orphans, EventLog& events, NoticeReader& notices,
-                        const Uptime& uptime, const sigset_t& endings,
-                        const std::function<Result<Incarnation>()>& join) {
+                        Orphans& orphans, EventLog& events, NoticeReader& notices, Uptime& uptime,
+                        const sigset_t& endings, const std::function<Result<Incarnation>()>& join) {
   const std::unique_ptr<SaveFolder> save_folder = native_save_folder(save_folder_of(options));
   Saves saves({host, *save_folder, [&](const Deed& deed) { events.note(deed); },
-               std::bind_front(&GuestPorts::lease, &guest_ports), uptime.boot()},
+               std::bind_front(&GuestPorts::lease, &guest_ports), uptime.boot(),
+               uptime.has_stayed_up(), [&] { uptime.expect_restart(true).IgnoreError(); }},
               options.resume_unattended);
   saves.open();
   SyncLoop loop(host);
@@ -469,7 +468,7 @@ Status run_agent(const AgentOptions& options) {
 
   const bool has_saves = Saves::any_in(*native_save_folder(save_folder_of(options)));
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, has_saves, endings));
-  orphans.claim.set_address(mark_of_address(options));
+  orphans.claim.set_machine(marks_of_machine(options));
   StateFolder state_folder(options, orphans.claim);
   RETURN_IF_ERROR(state_folder.take(search_for(options, endings), !orphans.guests.empty()));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,

@@ -8,6 +8,7 @@
 #include "agent/daemon/reports/describe.h"
 #include "agent/disks/disk_export.h"
 #include "agent/disks/power.h"
+#include "agent/host/fault_points.h"
 #include "agent/vms/census.h"
 #include "agent/vms/console.h"
 #include "agent/vms/dump.h"
@@ -598,7 +599,10 @@ grpc::Status Service::SetMigration(Context* context, const api::SetMigrationRequ
 }
 
 grpc::Status Service::ReviveVm(Context* context, const api::ReviveVmRequest* request, api::Empty*) {
-  const grpc::Status outcome = serve(context, [&] { return revive_vm(*host_, *request); });
+  const grpc::Status outcome = serve(context, [&] {
+    RETURN_IF_ERROR(revive_vm(*host_, *request));
+    return parts_->saves.resume({request->name()}, /*force=*/false).status();  // If a file has it.
+  });
   orders_.note({request->name()});
   return record(context, {"revive", "VM " + request->name()}, outcome);
 }
@@ -614,6 +618,7 @@ grpc::Status Service::ClaimHook(Context* context, const api::HookClaim* request,
   *reply = *request;
   return serve_even_late(context, [&]() -> Status {
     if (request->running()) {
+      fault_point("hook");
       RETURN_IF_ERROR(check_wanted(context));
       RETURN_IF_ERROR(orders_.take(*context, {"~hook"}));
     } else {

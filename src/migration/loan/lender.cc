@@ -165,7 +165,8 @@ void Lender::offer_together(std::vector<Staged> checkpoints) {
     on_offer_ = nullptr;
     judge(guest);
   }
-  if (!receipts_.checkpoints().empty())
+  const bool lone = checkpoints.size() == 1 && checkpoints[0].written.size() <= 1;
+  if (receipts_.checkpoints_size() >= (lone ? 16 : 1))
     *source_.send().mutable_applied() = std::exchange(receipts_, {});
 }
 
@@ -326,6 +327,8 @@ void Lender::tell_audited() {
 }
 
 void Lender::tick() {
+  if (!receipts_.checkpoints().empty())
+    *source_.send().mutable_applied() = std::exchange(receipts_, {});
   hashing_.sample(audit_.frames_hashed(), source_.now());
   audit_pages_per_s_ = std::max(audit_pages_per_s_, hashing_.per_second());
   tell_audited();

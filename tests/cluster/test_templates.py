@@ -5,7 +5,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import DONE, FAILED, MIB, PAGE, wait_until
+from harness import BAD_INPUT, DONE, FAILED, MIB, PAGE, wait_until
 
 pytestmark = pytest.mark.sanitize
 
@@ -87,6 +87,25 @@ def test_templates_outlive_a_reboot_and_take_little_disk(cluster, host, image):
     assert file_of(host).stat().st_blocks * 512 < 3 * MIB
     assert file_of(host, "generated").stat().st_size == PAGE
     cluster.assert_no_leaks()
+
+
+def test_a_file_that_is_written_as_its_pages_come_is_kept_only_with_its_template(cluster, tmp_path):
+    """These are large enough for that. Of uploads at once, each has a draft of its own."""
+    a, b = cluster.add_hosts("a", "b")
+    image, other = tmp_path / "image", tmp_path / "other"
+    image.write_bytes(b"".join(random.Random(i).randbytes(MIB) + bytes(PAGE) for i in range(26)))
+    other.write_bytes(image.read_bytes()[::-1])
+
+    def create(path, expect):
+        cluster.cli("template", "create", "web", "--host", "a", "--from", path, expect=expect)
+
+    create(image, DONE)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(create, (other, image, other), (BAD_INPUT, DONE, BAD_INPUT)))
+    cluster.cli("template", "copy", "web", "--to", "b")
+    for host in (a, b):
+        assert files_of(host) == [file_of(host)]
+        assert file_of(host).read_bytes()[PAGE:] == image.read_bytes()
 
 
 DAMAGES = {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdlib>
 #include <set>
 
 #include "base/clock.h"
@@ -14,7 +15,7 @@ namespace caravan {
 class Turns {
  public:
   static constexpr Duration kLength = 20ms;
-  static constexpr int kMostLoading = 3;
+  static inline const int kMostLoading = std::getenv("TURNS") ? std::atoi(std::getenv("TURNS")) : 3;
 
   // As the destination's last heartbeat has it: see Execution::ready.
   void set_unready(std::set<GuestIndex> guests) { unready_ = std::move(guests); }

@@ -154,6 +154,28 @@ void Driver::connect_ports(Carrier& link) {
             const Locked locked(host_.lock);
             participant_->consume_part();
           },
+      .produce_run =
+          [this, sends_memory](size_t most, std::vector<Message>& run, Message& message) {
+            const Locked locked(host_.lock, /*background=*/sends_memory);
+            on_message_();
+            while (participant_->produce(Lane::kBulk, message)) {
+              if (run.size() == most || !Carrier::joins_runs(message)) return true;
+              run.push_back({.header = std::move(message.header)});
+            }
+            if (run.empty()) return false;
+            message.clear();
+            message.header = std::move(run.back().header);
+            run.pop_back();
+            return true;
+          },
+      .consume_run =
+          [this, sends_memory](std::span<const Message> run) {
+            const Locked locked(host_.lock, /*background=*/!sends_memory);
+            for (const Message& message : run) {
+              participant_->consume(Lane::kBulk, message);
+              on_message_();
+            }
+          },
   });
 }
 

@@ -130,8 +130,7 @@ bool Sender::pack_map(Message& message) {
     maps_of_.pop_front();
     mapped_at_.push_back(stamp);
   }
-  host_.environment().unlocked(
-      [&] { CHECK(message.header.mutable_map()->ParseFromString(encoded)); });
+  CHECK(message.header.mutable_map()->ParseFromString(encoded));
   message.header.mutable_map()->set_stamp(stamp);
   return true;
 }

@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -15,6 +17,13 @@ class Carrier {
   static constexpr Duration kCutOffAfter = 400ms;
   static constexpr Duration kPartInterval = 100ms;
 
+  // A map or a guest's digests cost little more than a turn at the host's lock, and a crowd has
+  // thousands. So a carrier may take a *run* of them in one turn.
+  static bool joins_runs(const Message& message) {
+    return (message.header.has_map() || message.header.has_digests()) &&
+           message.payload.size() == 0;
+  }
+
   // Called from the streams' threads.
   struct Ports {
     std::function<bool(Lane, Message&)> produce;
@@ -26,6 +35,9 @@ class Carrier {
     // More has come of a message on the control lane, kPartInterval or longer after the last call
     // or its first byte.
     std::function<void()> consume_part = [] {};
+    // As `produce` for the bulk lane, but it may add a run of up to `most`, to be sent first.
+    std::function<bool(size_t most, std::vector<Message>& run, Message&)> produce_run;
+    std::function<void(std::span<const Message> run)> consume_run;
   };
 
   virtual ~Carrier() = default;

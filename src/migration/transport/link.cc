@@ -22,6 +22,37 @@ constexpr Duration kRecheck = 10ms;
 // Well under what one stream can do, so that using all of it leads to another.
 constexpr double kStreamBytesPerS = 150e6;
 
+// A run holds the host's lock for well under a millisecond.
+constexpr size_t kMostInRun = 64;
+constexpr uint64_t kMostRunBytes = 1 * kMiB;
+
+// Gathers the messages of a stream that have piled up, as they do while it waits for the lock.
+class ArrivingRun {
+ public:
+  ArrivingRun(const Stream& stream, const Carrier::Ports& ports) : stream_(stream), ports_(ports) {}
+
+  // Takes a message of so many bytes. The run goes on only if as many again are waiting, so a slow
+  // path holds none of it up for long.
+  void add(Message& message, uint64_t bytes) {
+    run_.push_back({.header = std::move(message.header)});
+    bytes_ += bytes;
+    if (run_.size() == kMostInRun || bytes_ >= kMostRunBytes || stream_.bytes_waiting() < bytes)
+      end();
+  }
+
+  void end() {
+    if (!run_.empty()) ports_.consume_run(run_);
+    run_.clear();
+    bytes_ = 0;
+  }
+
+ private:
+  const Stream& stream_;
+  const Carrier::Ports& ports_;
+  std::vector<Message> run_;
+  uint64_t bytes_ = 0;
+};
+
 }  // namespace
 
 Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction, size_t most) {
@@ -135,6 +166,7 @@ Status Link::receive(const Pump& pump) {
   }
   stream.wait_from(part_came_at_);  // On a narrow path it waits behind those.
   Message message;
+  ArrivingRun run(stream, ports_);
   while (true) {
     std::optional<Duration> arrived_at;
     if (pump.lane == Lane::kControl) {
@@ -146,6 +178,11 @@ Status Link::receive(const Pump& pump) {
     const uint64_t bytes = stream.bytes_read() - before;
     bytes_received_ += bytes - std::min<uint64_t>(bytes, message.client_bytes());
     if (message.header.lossy_path()) lossy_path_ = true;
+    if (pump.lane == Lane::kBulk && joins_runs(message)) {
+      run.add(message, bytes);
+      continue;
+    }
+    run.end();
     if (message.header.kind_case() != wire::Header::KIND_NOT_SET) {
       ports_.consume(pump.lane, message);
     } else if (QueueGauge::Probe probe; arrived_at && message.payload.size() == probe.size()) {
@@ -161,14 +198,22 @@ Status Link::send(const Pump& pump) {
   Outflow outflow(pump.stream->fd());
   Compressor compressor;
   Message message;
+  std::vector<Message> run;
+  size_t last_run = 0;  // With the message after it, if that could have joined.
   Instant probe_at = bulk ? kNever : Clock::now();
   for (Instant last_sent = Clock::now(); !closing_.closed();) {
     outflow.tend(Clock::now(), lossy_path_);
     if (bulk) tend_bulk(pump, outflow);
     const Opening opening = wait_for_opening(pump);
-    const bool produced = opening == Opening::kOnlyBrief
-                              ? ports_.produce_brief(message)
-                              : opening != Opening::kNotYet && ports_.produce(pump.lane, message);
+    // Runs double for as long as the link waits for us, so a slow one still chooses late.
+    const bool in_run = last_run > 0 && opening == Opening::kLinkIdle && !outflow.backed_up();
+    run.clear();
+    const bool produced =
+        in_run ? ports_.produce_run(std::min(2 * last_run, kMostInRun) - 1, run, message)
+        : opening == Opening::kOnlyBrief
+            ? ports_.produce_brief(message)
+            : opening != Opening::kNotYet && ports_.produce(pump.lane, message);
+    last_run = run.size() + (produced && joins_runs(message) ? 1 : 0);
     if (bulk && opening != Opening::kNotYet) pacer_.note_backlog(produced);
     if (!produced) {
       if (opening != Opening::kNotYet)
@@ -191,7 +236,9 @@ Status Link::send(const Pump& pump) {
     const bool slow_link = message.header.has_frames() && sending_bytes_per_s_ < kStreamBytesPerS;
     const bool compress = compress_ && bulk && !message.header.has_padding() &&
                           (slow_link || opening == Opening::kLinkBusy || outflow.backed_up());
+    for (const Message& each : run) RETURN_IF_ERROR(transmit(pump, each, nullptr, slow_link));
     RETURN_IF_ERROR(transmit(pump, message, compress ? &compressor : nullptr, slow_link));
+    RETURN_IF_ERROR(pump.stream->flush());
     if (message.can_gather) std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
   }
   return error(Code::kCancelled, "the link was closed");
@@ -227,8 +274,7 @@ Status Link::transmit(const Pump& pump, const Message& message, Compressor* comp
   pacer_.charge(bytes, Clock::now());
   bytes_sent_ += bytes;
   payload_bytes_ += plain.size();
-  RETURN_IF_ERROR(pump.stream->write(message.header, packed.value_or(plain), packed.has_value()));
-  return pump.stream->flush();
+  return pump.stream->write(message.header, packed.value_or(plain), packed.has_value());
 }
 
 Link::Opening Link::wait_for_opening(const Pump& pump) {

@@ -67,6 +67,7 @@ class Link final : public Carrier {
   enum class Opening { kNotYet, kOnlyBrief, kLinkIdle, kLinkBusy };
   Opening wait_for_opening(const Pump& pump);
   void tend_bulk(const Pump& pump, Outflow& outflow);
+  // It leaves the message in the stream's buffer.
   Status transmit(const Pump& pump, const Message& message, Compressor* compressor, bool slow_link);
   void choose_width(const Pump& first);
 

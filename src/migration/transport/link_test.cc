@@ -140,6 +140,63 @@ TEST_F(Links, LetOnlyBriefMessagesPassWhileALargeOneIsPaidFor) {
   EXPECT_LE(large, 1);
 }
 
+// The way back is one stream. Its receiver is held up, as by the host's lock, until all is sent.
+TEST_F(Links, CarryDigestsInRunsAndInOrderWithOtherMessages) {
+  constexpr uint32_t kCount = 200;
+  must(connect(kTestPatience));
+  uint32_t sent = 0;
+  size_t longest_sent = 0;
+  std::atomic<bool> all_sent = false;
+  const auto next = [&](Message& message) {
+    message.clear();
+    all_sent = sent == kCount;
+    if (all_sent) return false;
+    sent % 100 == 50 ? message.header.mutable_frames()->set_stamp(sent)
+                     : message.header.mutable_digests()->set_guest(sent);
+    ++sent;
+    return true;
+  };
+  const auto next_run = [&](size_t most, std::vector<Message>& run, Message& message) {
+    if (!next(message)) return false;
+    for (; run.size() < most && sent < kCount && Carrier::joins_runs(message); next(message))
+      run.push_back({.header = message.header});
+    longest_sent = std::max(longest_sent, run.size());
+    return true;
+  };
+
+  std::vector<uint32_t> received;
+  size_t longest_received = 0;
+  std::atomic<bool> all_received = false;
+  const auto note = [&](std::span<const Message> run) {
+    eventually(all_sent);
+    for (const Message& message : run)
+      received.push_back(message.header.digests().guest() + message.header.frames().stamp());
+    longest_received = std::max(longest_received, run.size());
+    all_received = received.size() == kCount;
+  };
+  const auto ignore = [](const auto&...) {};
+  source_.link.start({.produce = [](Lane, Message&) { return false; },
+                      .consume =
+                          [&](Lane, const Message& message) {
+                            note({&message, 1});
+                          },
+                      .failed = ignore,
+                      .consume_run = note});
+  destination_.link.start(
+      {.produce = [&](Lane lane, Message& message) { return lane == Lane::kBulk && next(message); },
+       .consume = ignore,
+       .failed = ignore,
+       .produce_run = next_run});
+  EXPECT_TRUE(eventually(all_received));
+  for (End* end : {&source_, &destination_}) end->link.close();
+
+  std::vector<uint32_t> expected(kCount);
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(received, expected);
+  EXPECT_GT(longest_sent, 0U);
+  EXPECT_GT(longest_received, 1U);
+}
+
 TEST_F(Links, FailWhenThePeerHangsUp) {
   must(connect(kTestPatience));
   source_.start();

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -207,6 +208,13 @@ Status Stream::read_bytes(std::span<std::byte> bytes) {
     if (on_progress_) on_progress_();
   }
   return peer_ ? peer_->check() : ok();
+}
+
+size_t Stream::bytes_waiting() const {
+  int in_socket = 0;
+  ::ioctl(fd(), FIONREAD, &in_socket);
+  if (session_ == nullptr) return in_socket;
+  return BIO_ctrl_pending(SSL_get_rbio(session_)) + SSL_pending(session_) + in_socket;
 }
 
 void Stream::shut_down() const { ::shutdown(fd(), SHUT_RDWR); }

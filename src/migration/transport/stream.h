@@ -61,6 +61,7 @@ class Stream {
   // A stream has an allowance of its own until it is told its peer's. Call this before any message.
   void draw_on(const std::shared_ptr<Allowance>& allowance) { claims_.emplace(allowance); }
   uint64_t bytes_read() const { return bytes_read_; }
+  size_t bytes_waiting() const;  // About so many have come, and have not been read.
   void shut_down() const;
 
  private:

@@ -236,11 +236,7 @@ std::vector<std::shared_ptr<Vm>> Hypervisor::copies() const {
 
 bool Hypervisor::tidy_some() {
   const auto next = std::ranges::find_if(gone_, &Vm::inert);
-  if (next == gone_.end()) {
-    const bool walked = merger_.merge_some() || unprotector_.unprotect_some();
-    const FramesLocked locked(*store_);
-    return store_->free_list().trim_some() || walked;
-  }
+  if (next == gone_.end()) return merger_.merge_some() || unprotector_.unprotect_some();
 
   const bool was_full = store_->available() == 0;
   if (!(*next)->frames().release_some(kSliceEntries)) gone_.erase(next);

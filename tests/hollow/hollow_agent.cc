@@ -163,7 +163,7 @@ void Agent::run_guests() {
     host_.hypervisor.guest_signalled(*vm);
   }
   host_.hypervisor.tick();
-  while (host_.hypervisor.tidy_some()) continue;
+  while (host_.hypervisor.tidy_some() || host_.hypervisor.store().trim_some()) continue;
 }
 
 void Agent::note_ending(const api::Migration& status) {

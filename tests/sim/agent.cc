@@ -179,7 +179,7 @@ void Agent::serve_guests() {
       hypervisor_->tick();
       next_tick = now() + Hypervisor::kTickInterval;
     }
-    const bool untidy = hypervisor_->tidy_some();
+    const bool untidy = hypervisor_->tidy_some() || hypervisor_->store().trim_some();
     unlock();
     if (untidy) {
       sleep(0s);

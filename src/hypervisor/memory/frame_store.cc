@@ -141,6 +141,11 @@ void FrameStore::finish_recovery() {
   templates_.erase_if([this](FrameId frame) REQUIRES(frames_lock) { return !in_use(frame); });
 }
 
+bool FrameStore::trim_some() {
+  const FramesLocked locked(*this);
+  return free_list_.trim_some([&](absl::FunctionRef<void()> work) { locked.unlocked(work); });
+}
+
 void FrameStore::lower_cap(uint32_t frames) {
   const FramesLocked locked(*this);
   cap_ = std::clamp(frames, used_ + reserved_, cap());

@@ -60,6 +60,9 @@ class FrameStore : public FramesMutex {
     return entry.present;
   }
   FreeList& free_list() REQUIRES(frames_lock) { return free_list_; }
+  // See FreeList::trim_some. Among thousands of guests it can take a second, so it is for one
+  // thread that holds no lock, and that nobody waits for.
+  bool trim_some() EXCLUDES(frames_lock);
 
   uint32_t capacity() const { return arena_.capacity(); }  // The highest frame.
   uint32_t cap() const { return cap_; }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <mutex>
@@ -38,6 +40,12 @@ class ABSL_SCOPED_LOCKABLE FramesLocked {
   FramesLocked(const FramesLocked&) = delete;
   FramesLocked& operator=(const FramesLocked&) = delete;
   ~FramesLocked() RELEASE() { mutex_.unlock(); }
+
+  void unlocked(absl::FunctionRef<void()> work) const {
+    mutex_.unlock();
+    work();
+    mutex_.lock();
+  }
 
  private:
   std::mutex& mutex_;

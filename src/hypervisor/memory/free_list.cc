@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -35,8 +36,12 @@ std::optional<FreeList::Frame> FreeList::take(Extent* own) {
   // On a disk, a gap has its space already.
   if (!frame) frame = own == nullptr ? next_in(common_, disk_.has_value()) : next_in(*own, false);
   if (!frame) return std::nullopt;
+  if (cooling_.contains(*frame)) finish_cooling();
   // Its neighbours would be next, and one call does for them all.
-  if (unmap_before_reuse_ && warm_.erase(*frame)) give_back(*frame, take_warm_after(*frame));
+  if (unmap_before_reuse_ && warm_.erase(*frame)) {
+    const uint32_t end = take_warm_after(*frame);
+    put_back(*frame, end, punch(*frame, end));
+  }
   const bool zeroed = cold_.contains(*frame) && !disk_;
   remove(FrameId{*frame});
   least_warm_ = std::min(least_warm_, warm_.count());
@@ -75,7 +80,9 @@ std::optional<uint32_t> FreeList::next_in(Extent& extent, bool gaps_first) {
 
 // Blocks with gaps go round, so that takers who come one after another get different ones.
 std::optional<uint32_t> FreeList::choose_block(bool gaps_first) {
-  const std::optional<uint32_t> whole = whole_blocks_.next(0);
+  std::optional<uint32_t> whole = whole_blocks_.next(0);
+  if (cooling_.end > 0 && whole == cooling_.next / kBlockFrames)
+    whole = whole_blocks_.next(*whole + 1).value_or(*whole);
   std::optional<uint32_t> gapped = gapped_blocks_.next(gap_cursor_);
   if (!gapped) gapped = gapped_blocks_.next(0);
   if (whole && !(gaps_first && gapped) && back(*whole)) return whole;
@@ -146,6 +153,7 @@ void FreeList::assume_all_warm() {
 void FreeList::assume_warm(uint32_t first, uint32_t end) {
   for (uint32_t frame = first; frame < end; ++frame) {
     if (cold_.erase(frame)) warm_.insert(frame);
+    cooling_touched_ |= cooling_.contains(frame);
   }
 }
 
@@ -154,7 +162,7 @@ void FreeList::age() {
   least_warm_ = warm_.count();
 }
 
-bool FreeList::trim_some() {
+bool FreeList::trim_some(Unlocked unlocked) {
   // A system call walks every guest's mapping of the arena. Among a few hundred, it costs as much
   // as giving back this many frames.
   constexpr uint32_t kCallCost = 256;
@@ -165,10 +173,20 @@ bool FreeList::trim_some() {
     if (!first) break;
     const uint32_t end = take_warm_after(*first);
     const uint32_t run = end - *first;
-    disk_ ? give_back_to_disk(*first, end) : give_back(*first, end);
     trim_cursor_ = end;
     surplus_ -= std::min(surplus_, run);
     spent += run + kCallCost;
+    if (disk_) {
+      give_back_to_disk(*first, end);
+      continue;
+    }
+    cooling_ = {*first, end};
+    cooled_ = Punch::kUnderWay;
+    unlocked([&] {
+      cooled_ = punch(*first, end);
+      cooled_.notify_all();
+    });
+    finish_cooling();
   }
   least_warm_ = std::min(least_warm_, warm_.count());
   return surplus_ > 0 && !warm_.empty();
@@ -180,7 +198,18 @@ uint32_t FreeList::take_warm_after(uint32_t frame) {
   return end;
 }
 
-void FreeList::give_back(uint32_t first, uint32_t end) {
+void FreeList::finish_cooling() {
+  cooled_.wait(Punch::kUnderWay);
+  const auto [first, end] = std::exchange(cooling_, {});
+  put_back(first, end, std::exchange(cooling_touched_, false) ? Punch::kRefused : cooled_.load());
+}
+
+void FreeList::put_back(uint32_t first, uint32_t end, Punch punched) {
+  Bitmap& frames = punched == Punch::kDone ? cold_ : warm_;
+  for (uint32_t frame = first; frame < end; ++frame) frames.insert(frame);
+}
+
+FreeList::Punch FreeList::punch(uint32_t first, uint32_t end) const {
   const int file = arena_.frames_file().fd();
   const auto from = static_cast<off_t>(first * kPageBytes);
   const auto to = static_cast<off_t>(end * kPageBytes);
@@ -188,8 +217,7 @@ void FreeList::give_back(uint32_t first, uint32_t end) {
       ::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, to - from) != 0;
   // The kernel cannot split a huge page while it is busy, and then keeps all of it without a word.
   const off_t data = ::lseek(file, from, SEEK_DATA);
-  const bool kept = refused || (data >= 0 && data < to);
-  for (uint32_t frame = first; frame < end; ++frame) (kept ? warm_ : cold_).insert(frame);
+  return refused || (data >= 0 && data < to) ? Punch::kRefused : Punch::kDone;
 }
 
 // They keep their bytes until their whole block is cold.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -30,6 +33,8 @@ class FreeList {
   // What is left of the block that one taker is using up. It reserves nothing: others come to the
   // block only for its warm frames, or when no whole block is free.
   struct Extent {
+    bool contains(uint32_t frame) const { return next <= frame && frame < end; }
+
     uint32_t next = 0;
     uint32_t end = 0;
   };
@@ -39,9 +44,10 @@ class FreeList {
   // Every frame starts cold.
   explicit FreeList(const Arena& arena);
 
-  uint32_t size() const { return warm_.count() + cold_.count(); }
+  uint32_t size() const { return warm_.count() + cold_.count() + cooling_.end - cooling_.next; }
   bool contains(FrameId frame) const {
-    return warm_.contains(raw(frame)) || cold_.contains(raw(frame));
+    return warm_.contains(raw(frame)) || cold_.contains(raw(frame)) ||
+           cooling_.contains(raw(frame));
   }
 
   // How many of them can be had, which is fewer if the arena is in a file on a disk too small.
@@ -65,10 +71,18 @@ class FreeList {
 
   // Marks the warm frames that nobody has needed since the last call as surplus.
   void age();
-  // Gives a slice of the surplus back to the system. Returns whether there is more.
-  bool trim_some();
+  // Gives a slice of the surplus back to the system. Returns whether there is more. The system
+  // calls are made through `unlocked`, which may let other threads use the list meanwhile, though
+  // not trim it. Only one that takes a frame which is just being given back waits for them.
+  using Unlocked = absl::FunctionRef<void(absl::FunctionRef<void()>)>;
+  bool trim_some(Unlocked unlocked);
+  bool trim_some() {
+    return trim_some([](absl::FunctionRef<void()> work) { work(); });
+  }
 
  private:
+  enum class Punch { kUnderWay, kDone, kRefused };
+
   std::optional<uint32_t> next_warm();
   std::optional<uint32_t> next_in(Extent& extent, bool gaps_first);
   std::optional<uint32_t> choose_block(bool gaps_first);
@@ -77,13 +91,18 @@ class FreeList {
   void count(uint32_t block, int change);
   bool all_cold(uint32_t block) const;
   uint32_t take_warm_after(uint32_t frame);  // Gives the end of that run.
-  void give_back(uint32_t first, uint32_t end);
+  Punch punch(uint32_t first, uint32_t end) const;
+  void put_back(uint32_t first, uint32_t end, Punch punched);
+  void finish_cooling();
   void give_back_to_disk(uint32_t first, uint32_t end);
 
   const Arena& arena_;
   std::optional<DiskSpace> disk_;
   Bitmap warm_;
   Bitmap cold_;
+  Extent cooling_;  // These are in neither, while their memory is being given back.
+  std::atomic<Punch> cooled_ = Punch::kDone;
+  bool cooling_touched_ = false;       // They may have been given memory again.
   std::vector<uint16_t> free_frames_;  // By block.
   Bitmap whole_blocks_;                // All of their frames are free.
   Bitmap gapped_blocks_;               // Some are.

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "hypervisor/memory/frame_store.h"
 
@@ -28,6 +29,63 @@ TEST(FreeList, GapsBetweenFramesInUseGoOutOnlyAfterWholeBlocks) {
   std::set<uint32_t> gaps;
   while (list.size() > 0) gaps.insert(take());
   EXPECT_EQ(gaps.size(), kBlock / 2);
+}
+
+class TrimmedFreeList : public testing::Test {
+ protected:
+  static constexpr uint32_t kBlock = FreeList::kBlockFrames;
+
+  // Every frame has been written, and the second block is surplus.
+  void SetUp() override {
+    while (list.size() > 0) store->arena().write(list.take().value().id)[0] = std::byte{1};
+    put_block(1);
+    list.age();
+    list.age();
+  }
+  void put_block(uint32_t block) {
+    for (uint32_t frame = 0; frame < kBlock; ++frame) list.put(FrameId{block * kBlock + frame});
+  }
+
+  const std::unique_ptr<FrameStore> store = FrameStore::create(3 * kBlock - 1).value();
+  FreeList& list = store->free_list();
+};
+
+TEST_F(TrimmedFreeList, ATakerPassesOverTheBlockThatIsBeingGivenBack) {
+  std::optional<FreeList::Frame> taken;
+  list.trim_some([&](absl::FunctionRef<void()> punch) {
+    EXPECT_EQ(list.size(), kBlock);
+    EXPECT_TRUE(list.contains(FrameId{kBlock}));
+    put_block(2);
+    FreeList::Extent own;
+    taken = list.take(&own);
+    punch();
+  });
+  EXPECT_EQ(raw(taken.value().id), 2 * kBlock);
+  EXPECT_EQ(list.size(), 2 * kBlock - 1);
+}
+
+TEST_F(TrimmedFreeList, TheLastFramesAreHadOnlyAfterTheirPunchAndKeepWhatIsThenWritten) {
+  std::optional<FreeList::Frame> taken;
+  list.trim_some([&](absl::FunctionRef<void()> punch) {
+    const std::jthread taker([&] {
+      taken = list.take();
+      store->arena().write(taken.value().id)[1] = std::byte{2};
+    });
+    punch();
+  });
+  const PageView bytes = store->arena().read(taken.value().id);
+  EXPECT_EQ(bytes[0], std::byte{0});
+  EXPECT_EQ(bytes[1], std::byte{2});
+  EXPECT_FALSE(list.contains(taken.value().id));
+  EXPECT_EQ(list.size(), kBlock - 1);
+}
+
+TEST_F(TrimmedFreeList, FramesThatAreGivenMemoryMeanwhileStayWarm) {
+  list.trim_some([&](absl::FunctionRef<void()> punch) {
+    punch();
+    list.assume_warm(kBlock, 2 * kBlock);
+  });
+  EXPECT_FALSE(list.take().value().zeroed);
 }
 
 TEST(FreeList, TakersWhoAlternateKeepToBlocksOfTheirOwnAndCanStillHaveEveryFrame) {

@@ -8,6 +8,8 @@
 #include <atomic>
 
 #include "base/insist.h"
+#include "base/notifier.h"
+#include "base/threads.h"
 #include "hypervisor/process/instance.h"
 #include "hypervisor/process/orphans.h"
 
@@ -144,6 +146,15 @@ Result<std::unique_ptr<GuestProcess>> GuestProcesses::watch(
 void GuestProcesses::serve(Hypervisor& hypervisor) {
   ::pthread_setname_np(::pthread_self(), "guests");
   std::array<epoll_event, 64> events{};
+  Notifier aged;
+  const std::jthread trimmer = own_thread([&aged, &store = hypervisor.store()] {
+    ::pthread_setname_np(::pthread_self(), "trim");
+    // A store file's space goes back under frames_lock, whose waiters need time to wake.
+    const Duration pause = DiskSpace::needed_by(store.arena()) ? 100us : 0us;
+    while (aged.wait(1h)) {
+      while (store.trim_some()) std::this_thread::sleep_for(pause);
+    }
+  });
   const Locked locked(lock_);
   for (Instant next_tick = Clock::now();;) {
     const bool untidy = hypervisor.tidy_some();
@@ -159,6 +170,8 @@ void GuestProcesses::serve(Hypervisor& hypervisor) {
     if (Clock::now() >= next_tick) {
       hypervisor.tick();
       tick_kinds(hypervisor);
+      // Memory goes back in longer runs once its neighbours have been freed too.
+      if (!untidy || !hypervisor.dismantling()) lock_.on_release([&aged] { aged.signal(); });
       next_tick = Clock::now() + Hypervisor::kTickInterval;
     }
   }

@@ -1,5 +1,7 @@
 #include "hypervisor/process/ringer.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <atomic>
 #include <utility>
@@ -8,12 +10,29 @@
 
 namespace caravan {
 
+Ringer::Ringer(HostLock& lock) : lock_(lock) {
+  thread_ = own_thread([this] {
+    ::pthread_setname_np(::pthread_self(), "ring");
+    while (many_due_.wait(1h)) ring_all();
+  });
+}
+
 void Ringer::on_release(Ring ring) {
   {
     const MutexLock holding(mutex_);
     due_.push_back(std::move(ring));
   }
-  lock_.on_release([this] { ring_all(); });
+  lock_.on_release([this] { ring_or_pass_on(); });
+}
+
+// Each guest that wakes may be given the caller's processor, and a crowd's checkpoints all pass
+// through one caller. But for a few guests, one more thread to wake would only add to their wait.
+void Ringer::ring_or_pass_on() {
+  constexpr size_t kFew = 4;
+  MutexLock holding(mutex_);
+  const bool many = due_.size() > kFew;
+  holding.unlock();
+  many ? many_due_.signal() : ring_all();
 }
 
 void Ringer::ring_all() {

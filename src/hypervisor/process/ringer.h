@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <thread>
 #include <vector>
 
 #include "base/mutex.h"
+#include "base/notifier.h"
 #include "hypervisor/host_lock.h"
 
 namespace caravan {
@@ -15,16 +17,20 @@ class Ringer {
  public:
   using Ring = std::function<void()>;
 
-  explicit Ringer(HostLock& lock) : lock_(lock) {}
+  explicit Ringer(HostLock& lock);
+  ~Ringer() { many_due_.close(); }
 
   void on_release(Ring ring);  // Call it with the host's lock.
 
  private:
+  void ring_or_pass_on();
   void ring_all();
 
   HostLock& lock_;
   Mutex mutex_;
   std::vector<Ring> due_ GUARDED_BY(mutex_);
+  Notifier many_due_;
+  std::jthread thread_;  // Last, so that it ends first.
 };
 
 }  // namespace caravan

@@ -84,6 +84,8 @@ Since guests with busy clients wait for the last wave, seed 8 takes 1.89 s both 
 
 ## Next
 
+[turns-at-the-lock.md](turns-at-the-lock.md) takes up the first three.
+
 1. **Let pages go beside the maps.** The source sends every map before any page, on one stream, with two turns at each host's lock for each of 17,000 messages. Several maps in a message would do, or a fork's map as its difference from a sibling's.
 2. **Find what holds the way back as a crowd leaves.** It carried 600 to 1,500 pages a second while the destination called itself backlogged, and the credit and the messages shrink with that figure.
    We suspect the waits for the lock, as heartbeats took 50 ms, and the digests, which share the lane in a message for each guest. Time each message of that lane.

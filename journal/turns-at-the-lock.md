@@ -9,7 +9,7 @@ The first two have one shape: a single thread carries thousands of small message
 ## How it was measured
 
 1c90eec8 has timers in the lock, and a switch for each change to the maps and the way back. The runs are `sandboxes` at 1/128 with `--rtt 0ms`: 1,000 guests, which write as much as at any scale.
-**The machine had 32 cores and a load of 60 to 210, so only the counts mean much.** Drains of the same case took from 5 s to over 13 s. Tries with 2,000 and 4,000 guests failed at a load of up to 500, before or during the drain.
+**The machine had 32 cores and a load of 60 to 210, so only the counts mean much.** Drains of the same case took from 5 s to over 13 s. The first tries with 2,000 and 4,000 guests failed at a load of up to 500, before or during the drain.
 **No goal has been measured again.**
 
 ## Where the way back spends its time
@@ -34,6 +34,16 @@ That this also explains the quiet machine with 4,000 guests is a guess.
 | A link takes a *run* of up to 64 maps or digests in one turn. The sender doubles its runs while the link waits for it. The receiver gathers what has piled up in its socket. | While the maps crossed, the destination's streams took 24 and 22 turns, against 1,005 and 922. The source's took 393 and 579, against 2,244 and 1,969. The maps had been sent 0.29 and 0.24 s after the acceptance, against 0.47 and 0.41 s. In six later runs with the change that was 0.07 to 1.8 s, as the load went. |
 | More than four guests are woken by a thread of their own. | The way back's thread spent 4 and 24 µs on waking for each checkpoint, against 39 and 106, in the runs that committed. |
 | Memory goes back in a thread of its own, with no lock held. Only a taker of the very frames that are being given back waits. A store file's space still goes back under `frames_lock`. | Not measured. The long holds showed only after 4,000 guests. |
+
+Later the load fell to between 18 and 28, and 2,000 guests at 1/128 ran in turns, twice each way. From 9 to 22 s of the processors were stolen in each drain.
+
+| | with runs and the waking thread | without |
+| --- | --- | --- |
+| The maps have been sent, s after the acceptance | 0.07, 0.07 | 0.20, 0.11 |
+| The drain, s | 3.80, 3.04 | 3.68, 3.02 |
+| A client's longest wait, ms | 316, 244 | 335, 427 |
+
+**So no drain has been shown to be shorter.** No loan failed in these, and they were not verified. One drain of `sandboxes` at 1/16 with all three changes was, on the busy machine.
 
 Pages still follow the maps. We chose to make the maps quick, since an order that mixes the two would make a slower link late to be ready.
 

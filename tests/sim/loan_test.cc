@@ -24,6 +24,31 @@ TEST_F(Loan, APrivatePageThatHasBeenAuditedIsWrittenWithoutAFault) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 
+TEST_F(Loan, ReadsShareAReceiptAndAWriteHasItsOwnAtOnce) {
+  held = every(Kind::kLeave);
+  start(vms, Options::PRECOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++etcd_cuts(destination);  // So it stays on loan.
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  Client asker = client(vms[0]);
+  const Instant began = source.now();
+  const int before = count(Kind::kApplied);
+  for (int reads = 0; reads < 30; ++reads)
+    ASSERT_TRUE(asker.read(0, kPatience) && asker.answered_on_loan());
+  const int64_t ticks = (source.now() - began) / kTickInterval + 1;
+  ASSERT_LT(ticks, 10);
+  EXPECT_LE(count(Kind::kApplied) - before, ticks);
+  world.scheduler.sleep(2 * kTickInterval);
+  const int after_reads = count(Kind::kApplied);
+  EXPECT_GT(after_reads, before);
+
+  for (int writes = 0; writes < 10; ++writes) ASSERT_TRUE(asker.write(0, kPatience));
+  EXPECT_GE(count(Kind::kApplied) - after_reads, 9);
+  --etcd_cuts(destination);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
 TEST_F(Loan, GetsNoLeaveWhileAReplyHasBegun) {
   held = every(Kind::kDigests);
   start(vms, Options::PRECOPY);

@@ -44,6 +44,7 @@ bool Lender::spare_frames() {
 }
 
 void Lender::lend(GuestIndex guest, uint32_t loan) {
+  send_receipts();  // None of an earlier loan may follow the handover.
   audit_.begin(guest, loan);
   set_aside(staging_, checkpoint_pages_, host_, *this);
 }
@@ -122,6 +123,7 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
   Staged staged{guest, checkpoint.loan(), checkpoint.number(),
                 to_pages(checkpoint.written().pages()), bytes};
   staged.lines = lines_of(checkpoint);
+  staged.only_replies = checkpoint.has_replies() && staged.written.empty();
   staged.left = from_wire(checkpoint.left());
   RETURN_IF_ERROR(add_check(staged, checkpoint));
   if (!checkpoint.parts().empty()) RETURN_IF_ERROR(add_checks_of_parts(staged, checkpoint));
@@ -165,6 +167,16 @@ void Lender::offer_together(std::vector<Staged> checkpoints) {
     on_offer_ = nullptr;
     judge(guest);
   }
+  // A receipt frees credit, which these have not used, so theirs wait for the tick. One for each
+  // would make a third of the messages that a client without a pipeline causes.
+  const auto can_wait = [&](const Staged& checkpoint) {
+    return checkpoint.only_replies &&
+           protocol::is<protocol::source_loan::Lent>(protocol_.loan(checkpoint.guest));
+  };
+  if (!std::ranges::all_of(checkpoints, can_wait)) send_receipts();
+}
+
+void Lender::send_receipts() {
   if (!receipts_.checkpoints().empty())
     *source_.send().mutable_applied() = std::exchange(receipts_, {});
 }
@@ -176,7 +188,10 @@ void Lender::apply_staged() {
     audit_.keep(checkpoint.guest, page, Audit::kUnknownHash);
   checkpoint.replacement->apply();
   set_aside(staging_, checkpoint_pages_, host_, *this);
-  wire::Applied::Checkpoint& receipt = *receipts_.add_checkpoints();
+  auto& receipts = *receipts_.mutable_checkpoints();
+  // A receipt stands for the guest's earlier checkpoints too.
+  const bool follows = !receipts.empty() && receipts.rbegin()->guest() == raw(checkpoint.guest);
+  wire::Applied::Checkpoint& receipt = follows ? *receipts.rbegin() : *receipts.Add();
   receipt.set_guest(raw(checkpoint.guest));
   receipt.set_number(checkpoint.number);
   last_applied_[checkpoint.guest] = checkpoint.number;
@@ -326,6 +341,7 @@ void Lender::tell_audited() {
 }
 
 void Lender::tick() {
+  send_receipts();
   hashing_.sample(audit_.frames_hashed(), source_.now());
   audit_pages_per_s_ = std::max(audit_pages_per_s_, hashing_.per_second());
   tell_audited();

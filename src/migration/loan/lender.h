@@ -91,6 +91,7 @@ class Lender final : public Reclaimable {
     std::unique_ptr<PageReader> before;
     Digest left;
     Digest restored;
+    bool only_replies = false;  // It has some, and has written nothing.
   };
 
   struct Digests {
@@ -112,6 +113,7 @@ class Lender final : public Reclaimable {
   Status add_check(Staged& staged, const auto& reads) const;
   Status add_checks_of_parts(Staged& staged, const wire::Checkpoints::Checkpoint& checkpoint) const;
   void offer_together(std::vector<Staged> checkpoints);
+  void send_receipts();
   // Copies the written pages in, and works out each `held`. It releases the lock.
   void fill_replacement(Staged& checkpoint) const;
   void fill(std::span<Staged> checkpoints);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "base/units.h"
 #include "migration/policy/checkpoints.h"
 #include "migration/policy/wave_planner.h"
@@ -153,6 +154,7 @@ void Exporter::resume(const wire::Resumed& resumed) {
   if (in<Offering>() && !resumed.offered()) *source_.send().mutable_offer() = offer_;
   sender_.resume(resumed);
   sent_pages().distrust_up_to(sender_.stamps_settled());
+  line_sums().distrust_up_to(sender_.stamps_settled());
   situation_.shares_left = sender_.shares_left();
   fetched_.clear();
   gauge_.start_again();
@@ -175,6 +177,7 @@ void Exporter::harvest(policy::Staging staging) {
   for (size_t left = group_.size(); left > 0; --left) {
     const GuestIndex guest{static_cast<uint32_t>(harvests_++ % group_.size())};
     if (place_of(protocol_.loan(guest)) != policy::Place::kHome || !looks_at(guest)) continue;
+    if (guests_[guest].has_left) line_sums().forget(guest);
     const uint32_t fresh = sender_.harvest(guest, stale_);
     if (throttle_) throttle_->charge(guest, fresh);
     if (source_.now() >= deadline) break;
@@ -227,6 +230,7 @@ void Exporter::measure(policy::Staging staging) {
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
     if (figures.backlog == 0 && figures.place != policy::Place::kHome) sent_pages().forget(guest);
+    if (figures.backlog == 0 && meters.has_left) line_sums().forget(guest);
     if (lent(guest)) {
       meters.requests.sample(meters.request_bytes, *watching_since_ + meters.time_away);
       figures.requests_per_s = capped() ? 0 : meters.requests.per_second() / kPageBytes;
@@ -295,6 +299,7 @@ void Exporter::follow(GuestIndex guest) {
 }
 
 void Exporter::hand_over(GuestIndex guest) {
+  if (std::exchange(guests_[guest].has_left, true)) line_sums().forget(guest);
   sender_.harvest(guest, stale_);
   sender_.seek(guest, PageNumber{0});
   note_backlog(guest);
@@ -306,6 +311,7 @@ void Exporter::hand_over(GuestIndex guest) {
 void Exporter::send_stale() {
   if (stale_.pages().empty()) return;
   sender_.stamp(stale_);
+  line_sums().note(stale_, sender_.stamps_settled());
   *source_.send().mutable_stale() = std::exchange(stale_, {});
   source_.wake(Duty::kSendBulk);
 }
@@ -352,7 +358,7 @@ bool Exporter::pack_queued(Message& message) {
 void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
   for (const policy::PageSource& source : sources) {
     if (const auto* pages = std::get_if<policy::PrivatePages>(&source)) {
-      if (pages->heat > 0) expect_resends(pages->guest);
+      expect_resends(pages->guest, pages->heat);
       batch.add_pages(pages->guest, pages->heat);
       note_backlog(pages->guest);
     } else if (const auto* fault = std::get_if<policy::Fault>(&source)) {
@@ -367,10 +373,21 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
   }
 }
 
-void Exporter::expect_resends(GuestIndex guest) {
-  constexpr double kMostPagesPerS = 250'000;  // On a faster link, copies cost more than bytes.
-  if (compresses_ && !lent(guest) && situation_.link.pages_per_s < kMostPagesPerS)
-    sent_pages().watch(guest);
+// On faster links, copies of hot pages and sums of all pages cost more than the bytes that they
+// spare.
+void Exporter::expect_resends(GuestIndex guest, int heat) {
+  constexpr double kMostPagesPerSForCopies = 250'000;
+  constexpr double kMostPagesPerSForSums = 100'000;
+  if (!compresses_ || lent(guest)) return;
+  const double link = situation_.link.pages_per_s;
+  if (heat > 0 && link < kMostPagesPerSForCopies) sent_pages().watch(guest);
+  const GuestMemory& memory = group_[guest]->memory();
+  if (link >= kMostPagesPerSForSums || situation_.guests[guest].writes_per_s == 0 ||
+      guests_[guest].has_left || memory.mapped_by_kernel() ||
+      policy::short_of_processors(situation_))
+    return;
+  const uint32_t with_splits = std::min(memory.pages(), pages_left(guest) * 3 / 2 + 64);
+  line_sums().watch(guest, with_splits, mix(audit_seed_));
 }
 
 bool Exporter::may_send_noise(const Message& message) {

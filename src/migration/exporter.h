@@ -99,6 +99,7 @@ class Exporter {
     uint64_t once_shared = 0;    // Before it had split any.
     Duration time_away{};        // The meters' clock stands still then.
     Brake brake;
+    bool has_left = false;  // Ever.
     bool at_limit = false;  // Of its ration, at the last look.
   };
 
@@ -126,7 +127,8 @@ class Exporter {
   size_t bulk_pages() const { return policy::bulk_pages(gauge_.proven_pages_per_s()); }
   void fill(Sender::Batch& batch, const policy::PageSources& sources);
   SentPages& sent_pages() { return sender_.packer().differ().sent_pages(); }
-  void expect_resends(GuestIndex guest);
+  LineSums& line_sums() { return sender_.packer().differ().line_sums(); }
+  void expect_resends(GuestIndex guest, int heat);
   bool may_send_noise(const Message& message);
   bool pack_fetched(Message& message);
   // Tops the queue up from what `choose` gives for so many pages.

@@ -207,6 +207,19 @@ TEST_F(TransferTest, DistrustedPagesAreForgottenAndSentAgainEvenIfTheyWereShared
   expect_whole();
 }
 
+TEST_F(TransferTest, APageCannotDifferFromBytesThatItNeverHad) {
+  deliver(map());
+  wire::Frames frames;
+  frames.set_stamp(2);
+  frames.add_private_pages()->add_pages(5);
+  frames.add_differences()->add_bases(Base{Base::Kind::kStale}.code());
+  Payload no_lines;
+  no_lines.resize(sizeof(Lines));
+  std::ranges::fill(no_lines.bytes(), std::byte{0});
+  EXPECT_THAT(message_of(receiver->land(frames, no_lines)), testing::HasSubstr("is not here"));
+  EXPECT_FALSE(there[kGuest]->memory().present(PageNumber{5}));
+}
+
 TEST_F(TransferTest, AfterARollBackEveryWriteFaultsAgain) {
   deliver(map());
   deliver(frames());

@@ -15,12 +15,17 @@ class SmallWrites : public Stage {
     return create_set(source, image, spec, 2).value();
   }
 
-  static bool differs_from_last(const Crossing& crossing) {
-    return std::ranges::any_of(crossing.header.frames().differences(), [](const auto& list) {
-      return std::ranges::any_of(
-          list.bases(), [](uint64_t code) { return Base::of(code).kind == Base::Kind::kSlot; });
-    });
+  static Filter differs_from(Base::Kind kind) {
+    return [=](const Crossing& crossing) {
+      return std::ranges::any_of(crossing.header.frames().differences(), [&](const auto& list) {
+        return std::ranges::any_of(list.bases(),
+                                   [&](uint64_t code) { return Base::of(code).kind == kind; });
+      });
+    };
   }
+
+  const Filter differs_from_last = differs_from(Base::Kind::kSlot);
+  const Filter differs_from_stale = differs_from(Base::Kind::kStale);
 };
 
 TEST_F(SmallWrites, AreResentAsDifferencesThoughALinkIsLostWithSomeOfThem) {
@@ -40,6 +45,19 @@ TEST_F(SmallWrites, AreResentAsDifferencesThoughALinkIsLostWithSomeOfThem) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
   EXPECT_EQ(count(Kind::kResumed), 1);
   EXPECT_GT(count(differs_from_last), before);
+}
+
+TEST_F(SmallWrites, ToColdPagesAreResentAsTheirLines) {
+  const Names vms = make({.set = "cold",
+                          .private_fraction = 0.5,
+                          .writes_per_s = 20,
+                          .reads_per_s = 0,
+                          .write_bytes = 16,
+                          .cow_fraction = 0,
+                          .zipf = 0});
+  start(vms, Options::PRECOPY);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  EXPECT_GT(count(differs_from_stale), 0);
 }
 
 TEST_F(SmallWrites, ThatSplitFramesInBatchesMoveWithTheirSharing) {

@@ -1,1 +1,2 @@
-caravan_library(transfer USES caravan::hypervisor caravan::wire_proto PkgConfig::zstd)
+caravan_library(transfer USES caravan::hypervisor caravan::wire_proto absl::flat_hash_map
+  PkgConfig::zstd)

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "migration/transfer/lineage.h"
 #include "migration/transfer/words.h"
@@ -134,7 +135,8 @@ Status Bases::pin_bases(const wire::Pages& list, const wire::Frames::Differences
 }
 
 Status Bases::restore(const wire::Pages& list, const wire::Frames::Differences& differences,
-                      uint32_t stamp, std::span<const std::byte>& from, std::span<std::byte> to) {
+                      uint32_t stamp, ReadStale read_stale, std::span<const std::byte>& from,
+                      std::span<std::byte> to) {
   if (differences.bases_size() != list.pages_size() ||
       (!differences.slots().empty() && differences.slots_size() != list.pages_size()))
     return protocol_error("differences of the wrong pages");
@@ -145,6 +147,10 @@ Status Bases::restore(const wire::Pages& list, const wire::Frames::Differences& 
     const Base base = Base::of(differences.bases(i));
     if (base.kind == Base::Kind::kSlot) {
       RETURN_IF_ERROR(landed_pages_.restore(base.number, stamp, from, page));
+    } else if (base.kind == Base::Kind::kStale) {
+      std::array<std::byte, kPageBytes> stale{};
+      RETURN_IF_ERROR(read_stale(list.guest(), list.pages(i), stale));
+      if (!decode_words(from, stale, page)) return protocol_error("frames without their bytes");
     } else if (base.kind == Base::Kind::kNone
                    ? !take_whole(from, page)
                    : !decode_words(from, store_.arena().read(bases[i]), page)) {
@@ -156,7 +162,8 @@ Status Bases::restore(const wire::Pages& list, const wire::Frames::Differences& 
   return ok();
 }
 
-Status Bases::restore(const wire::Frames& frames, const Payload& payload, Payload& whole) {
+Status Bases::restore(const wire::Frames& frames, const Payload& payload, ReadStale read_stale,
+                      Payload& whole) {
   size_t count = frames.shares_size() + frames.undone_size();
   for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
   if (count > Message::kMaxPartBytes / kPageBytes) return protocol_error("too many differences");
@@ -174,7 +181,7 @@ Status Bases::restore(const wire::Frames& frames, const Payload& payload, Payloa
     if (differences == frames.differences().end() || differences->list() != index) {
       fits = fits && take_whole(from, pages);
     } else if (fits) {
-      RETURN_IF_ERROR(restore(list, *differences++, frames.stamp(), from, pages));
+      RETURN_IF_ERROR(restore(list, *differences++, frames.stamp(), read_stale, from, pages));
     }
     ++index;
   }

@@ -163,7 +163,8 @@ bool Differ::is_worth_trying(const wire::Pages& list, std::span<const std::byte>
 }
 
 std::byte* Differ::shrink(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> pages,
-                          std::byte* out, wire::Frames::Differences& differences) {
+                          std::span<const Lines> changed, std::byte* out,
+                          wire::Frames::Differences& differences) {
   const GuestIndex guest{list.guest()};
   const bool watched = sent_pages_.watches(guest);
   if (const Source* const source = source_of(list.guest()))
@@ -173,8 +174,13 @@ std::byte* Differ::shrink(const wire::Pages& list, uint32_t stamp, std::span<con
   for (size_t i = 0; const uint32_t number : list.pages()) {
     const PageView page = page_in(pages, i);
     Base base;
-    size_t size = kPageBytes;
-    if (watched) {
+    size_t size =
+        changed.empty() ? kPageBytes : encode_lines(page, changed[i], out).value_or(kPageBytes);
+    if (size < kPageBytes) {
+      base = {Base::Kind::kStale};
+      // If it comes as old news its base may be gone, and then it could not fill a slot.
+      if (watched) differences.add_slots(0);
+    } else if (watched) {
       const SentPages::Outcome sent =
           sent_pages_.shrink(guest, PageNumber{number}, stamp, page, out);
       differences.add_slots(sent.kept_in ? *sent.kept_in + 1 : 0);
@@ -203,10 +209,11 @@ void Differ::shrink(wire::Frames& frames, Payload& payload) {
     end += bytes;
   };
   for (uint32_t index = 0; const wire::Pages& list : frames.private_pages()) {
-    if (is_worth_trying(list, rest)) {
+    const std::vector<Lines> changed = line_sums_.compare(list, frames.stamp(), rest);
+    if (!changed.empty() || is_worth_trying(list, rest)) {
       wire::Frames::Differences& differences = *frames.add_differences();
       differences.set_list(index);
-      end = shrink(list, frames.stamp(), rest, end, differences);
+      end = shrink(list, frames.stamp(), rest, changed, end, differences);
     } else {
       keep(list.pages_size() * kPageBytes);
     }

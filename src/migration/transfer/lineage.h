@@ -12,6 +12,7 @@
 #include "hypervisor/memory/frame_store.h"
 #include "migration/transfer/group.h"
 #include "migration/transfer/kin.h"
+#include "migration/transfer/line_sums.h"
 #include "migration/transfer/message.h"
 #include "migration/transfer/sent_pages.h"
 #include "migration/transfer/share_map.h"
@@ -24,12 +25,14 @@ struct Base {
     kTemplate,  // Its template's page of the same number.
     kShare,     // See kin.h.
     kSlot,      // See sent_pages.h.
+    kStale,     // What its own frame still holds. See line_sums.h.
   };
+  static constexpr uint64_t kKinds = 5;
 
   static Base of(uint64_t code) {
-    return {static_cast<Kind>(code % 4), static_cast<uint32_t>(code / 4)};
+    return {static_cast<Kind>(code % kKinds), static_cast<uint32_t>(code / kKinds)};
   }
-  uint64_t code() const { return uint64_t{number} * 4 + static_cast<uint64_t>(kind); }
+  uint64_t code() const { return uint64_t{number} * kKinds + static_cast<uint64_t>(kind); }
 
   Kind kind = Kind::kNone;
   uint32_t number = 0;  // Of the share or the slot.
@@ -48,6 +51,7 @@ class Differ {
   Status accept(const Group& group, const wire::Accept& accept);
   void note_that_all_shares_have_landed() { shares_landed_ = true; }
   SentPages& sent_pages() { return sent_pages_; }
+  LineSums& line_sums() { return line_sums_; }
 
   // Takes a message with all of its pages whole.
   void shrink(wire::Frames& frames, Payload& payload);
@@ -79,8 +83,10 @@ class Differ {
   void find_ancestors(const wire::Pages& list, int every, Ancestors& ancestors) const;
   bool is_worth_trying(const wire::Pages& list, std::span<const std::byte> pages);
   // Takes the list's pages from the front of `pages`, and returns the end of what it has made.
+  // `changed` is as LineSums::compare gives it.
   std::byte* shrink(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> pages,
-                    std::byte* out, wire::Frames::Differences& differences);
+                    std::span<const Lines> changed, std::byte* out,
+                    wire::Frames::Differences& differences);
 
   FrameStore& store_;
   const ShareMap& shares_;
@@ -88,6 +94,7 @@ class Differ {
   std::vector<const Source*> guests_;
   std::optional<Kin> kin_;  // If the destination keeps their shares, or has been asked to.
   SentPages sent_pages_;
+  LineSums line_sums_;
   std::atomic<bool> shares_landed_ = false;
   std::atomic<uint32_t> misses_ = 0;  // Lists in a row that had ancestors, and were not like them.
   std::atomic<uint64_t> bytes_spared_ = 0;
@@ -109,8 +116,10 @@ class Bases {
   // Lets go of a slice of them. Returns whether there were any.
   bool drop_some();
 
-  // The payload with all of its pages whole.
-  Status restore(const wire::Frames& frames, const Payload& payload, Payload& whole);
+  // The payload with all of its pages whole. `read_stale` copies what a page's own frame holds.
+  using ReadStale = absl::FunctionRef<Status(uint32_t guest, uint32_t page, MutablePageView to)>;
+  Status restore(const wire::Frames& frames, const Payload& payload, ReadStale read_stale,
+                 Payload& whole);
   uint64_t bytes_spared() const { return bytes_spared_; }
 
  private:
@@ -125,7 +134,8 @@ class Bases {
                    Pins& bases) const;
   // Takes the list's part off the front of `from`.
   Status restore(const wire::Pages& list, const wire::Frames::Differences& differences,
-                 uint32_t stamp, std::span<const std::byte>& from, std::span<std::byte> to);
+                 uint32_t stamp, ReadStale read_stale, std::span<const std::byte>& from,
+                 std::span<std::byte> to);
 
   FrameStore& store_;
   std::deque<Pins> templates_;  // Each by page number.

@@ -249,6 +249,21 @@ bool Receiver::Guest::is_first_word(PageNumber page, uint32_t stamp) const {
          std::atomic_ref(stamps.slots()[raw(page)]).compare_exchange_strong(none, stamp);
 }
 
+void Receiver::Guest::note_old_bytes(const GuestMemory& memory, std::span<const PageNumber> pages,
+                                     absl::FunctionRef<void()> vacate) {
+  std::vector<FrameId> before;
+  before.reserve(pages.size());
+  for (const PageNumber page : pages) {
+    const bool has_bytes = has_old_bytes.erase(raw(page)) || memory.present(page);
+    before.push_back(has_bytes ? memory.identify(page) : kPrivatePage);
+  }
+  vacate();
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (before[i] != kPrivatePage && memory.identify(pages[i]) == before[i])
+      has_old_bytes.insert(raw(pages[i]));
+  }
+}
+
 std::vector<uint32_t> Receiver::Guest::stamps_of(std::span<const PageNumber> pages) const {
   std::vector<uint32_t> found;
   found.reserve(pages.size());
@@ -291,7 +306,9 @@ Status Receiver::forget(const wire::Stale& stale) {
     for (const PageNumber page : listed) {
       if (state.supersedes(page, stale.stamp())) pages.push_back(page);
     }
-    const Status forgotten = group_[guest]->memory().forget(pages, reservation_);
+    GuestMemory& memory = group_[guest]->memory();
+    Status forgotten;
+    state.note_old_bytes(memory, pages, [&] { forgotten = memory.forget(pages, reservation_); });
     if (!forgotten.ok())
       return only_pinned(guest, pages) ? state.put_back(listed, earlier) : forgotten;
   }
@@ -342,7 +359,8 @@ Status Receiver::claim_again(GuestIndex guest, std::span<const PageNumber> pages
     if (state.sealed &&
         std::ranges::any_of(run, [&](PageNumber page) { return memory.present(page); }))
       return protocol_error("a page was sent again after its handover");
-    Result<std::unique_ptr<PageWriter>> writer = memory.install(run, reservation_);
+    Result<std::unique_ptr<PageWriter>> writer;
+    state.note_old_bytes(memory, run, [&] { writer = memory.install(run, reservation_); });
     if (!writer.ok() && only_pinned(guest, run))
       return state.put_back(run, std::span(earlier).subspan(first));
     if (!writer.ok()) return state.failure = writer.status();
@@ -365,6 +383,7 @@ Status Receiver::share_again(const wire::Frames::Undone& undone, uint32_t stamp,
   const ExclusiveLock lock(state.mutex);
   const std::vector<uint32_t> earlier = state.stamps_of(page);
   if (!state.supersedes(page[0], stamp)) return ok();
+  state.has_old_bytes.erase(undone.page());
   const ExclusiveLock presence(presence_);
   if (state.sealed && memory.present(page[0]))
     return protocol_error("a page was sent again after its handover");
@@ -407,10 +426,30 @@ FrameId Receiver::claim(ShareId share) {
   return store_.current(shares_[share]) ? shares_[share].frame : kZeroFrame;
 }
 
+// The lock keeps the frame from being filled meanwhile, and the pin from getting in a Stale's way.
+Status Receiver::read_stale(uint32_t stamp, uint32_t guest, uint32_t number, MutablePageView to) {
+  ASSIGN_OR_RETURN(const GuestIndex index, group_.check(guest));
+  const GuestMemory& memory = group_[index]->memory();
+  if (number >= memory.pages()) return protocol_error("there is no page {}", number);
+  const std::array page{PageNumber{number}};
+  Guest& state = state_of(index);
+  const ExclusiveLock lock(state.mutex);
+  const bool old_news = state.finished || state.stamps[page[0]] >= stamp;
+  if (old_news) return ok();
+  if (memory.mapped_by_kernel() ||
+      !(state.has_old_bytes.contains(number) || memory.present(page[0])))
+    return protocol_error("page {} differs from one that is not here", number);
+  memory.read(page)->copy_to(to);
+  return ok();
+}
+
 Status Receiver::land(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages) {
   if (frames.differences().empty()) return land_whole(frames, payload, huge_pages);
   Payload whole;
-  RETURN_IF_ERROR(bases_.restore(frames, payload, whole));
+  const auto stale = [&](uint32_t guest, uint32_t page, MutablePageView to) {
+    return read_stale(frames.stamp(), guest, page, to);
+  };
+  RETURN_IF_ERROR(bases_.restore(frames, payload, stale, whole));
   return land_whole(frames, whole, huge_pages);
 }
 

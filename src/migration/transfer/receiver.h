@@ -95,11 +95,15 @@ class Receiver {
         : stamps(pages),
           laid_out(pages / 64 + 1),
           mapped_slices(pages / kSliceEntries + 1),
+          has_old_bytes(pages),
           replaced(store) {}
     // Whether this is the newest word on the page, which it then records.
     bool supersedes(PageNumber page, uint32_t stamp) REQUIRES(mutex);
     // The same for a page that has only been laid out, which needs no more than a shared lock.
     bool is_first_word(PageNumber page, uint32_t stamp) const ABSL_SHARED_LOCKS_REQUIRED(mutex);
+    // Calls `vacate`, which makes these pages absent, and notes which of them keep their bytes.
+    void note_old_bytes(const GuestMemory& memory, std::span<const PageNumber> pages,
+                        absl::FunctionRef<void()> vacate) REQUIRES(mutex);
     // For a message that is to be tried again.
     std::vector<uint32_t> stamps_of(std::span<const PageNumber> pages) const REQUIRES(mutex);
     Status put_back(std::span<const PageNumber> pages, std::span<const uint32_t> earlier)
@@ -111,6 +115,8 @@ class Receiver {
     SparseArray<PageNumber, uint32_t> stamps GUARDED_BY(mutex);
     std::vector<uint64_t> laid_out GUARDED_BY(mutex);  // A bit for each that its Map made private.
     Bitmap mapped_slices GUARDED_BY(mutex);
+    // Absent pages whose frames hold what they had before. Any other's may hold a stranger's bytes.
+    Bitmap has_old_bytes GUARDED_BY(mutex);
     std::set<PageNumber> undone GUARDED_BY(mutex);  // By their newest word they share a frame.
     // The absent frames that those had while the guest ran. It may just have looked one up, and
     // must still find it absent.
@@ -131,6 +137,7 @@ class Receiver {
   };
 
   Status land_whole(const wire::Frames& frames, const Payload& payload, HugePages* huge_pages);
+  Status read_stale(uint32_t stamp, uint32_t guest, uint32_t number, MutablePageView to);
   Guest& state_of(GuestIndex guest) { return guests_.at(raw(guest)); }
   uint32_t count_breaks();
   Status check(ShareId share) const REQUIRES(frames_lock);

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "base/ids.h"
+#include "hypervisor/lines.h"
 
 namespace caravan {
 
@@ -20,6 +21,8 @@ bool resembles(PageView page, PageView base);
 
 // Returns the size of the difference, or nothing if that is too large. `out` may overlap the page.
 std::optional<size_t> encode_words(PageView page, PageView base, std::byte* out);
+// The same for a base that is known to differ in no other lines.
+std::optional<size_t> encode_lines(PageView page, Lines lines, std::byte* out);
 
 // Takes one difference off the front of `bytes`, and makes the page. False if it is cut short.
 [[nodiscard]] bool decode_words(std::span<const std::byte>& bytes, PageView base,

@@ -240,6 +240,9 @@ void Exporter::measure(policy::Staging staging) {
     meters.resends.sample(sender_.backlog(guest).rejoined(), now - meters.time_away);
     figures.writes_per_s = meters.writes.per_second();
     figures.resends_per_s = meters.resends.per_second();
+    const LineSums::Outlook outlook = line_sums().outlook(guest);
+    figures.share_spared = outlook.share_spared;
+    figures.backlog_spared = outlook.share_spared * outlook.pages_kept;
   }
 }
 

@@ -162,7 +162,10 @@ bool affordable(const Situation& now, const Guests& wave) {
 }
 
 bool worth_a_crawl(const Situation& now, const Guests& wave) {
-  return outrun(now) && now.total(&GuestFigures::resends_per_s, wave) > now.link.pages_per_s / 2 &&
+  double in_vain_per_s = 0;
+  for (const GuestIndex guest : wave)
+    in_vain_per_s += now.guests[guest].resends_per_s * (1 - now.guests[guest].share_spared);
+  return outrun(now) && in_vain_per_s > now.link.pages_per_s / 2 &&
          share_left(now, wave) <= kBudgetIfOutrun.to_faults;
 }
 

@@ -39,6 +39,9 @@ struct GuestFigures {
   double splits_per_s = 0;
   // What its clients' requests took from the copy when it was last on loan, in pages a second.
   double requests_per_s = 0;
+  // What differences spare of a page that goes again, and in pages of the whole backlog.
+  double share_spared = 0;
+  double backlog_spared = 0;
 };
 
 // Rates are in pages a second, before compression.

@@ -58,8 +58,9 @@ Guests WavePlanner::review(const Situation& now) {
   const bool judged = wave_.has_cold_pages(now)
                           ? short_of_processors(now) && ladder_.step() < Step::kSlower
                           : now.may_hand_over;
+  const double spared = now.total(&GuestFigures::backlog_spared, wave_.guests());
   const bool setback =
-      !wave_.empty() && judged && wave_.set_back(now, frames_of(now, wave_.guests()));
+      !wave_.empty() && judged && wave_.set_back(now, frames_of(now, wave_.guests()) - spared);
   set_back_ |= setback;
   ladder_.review(now, {.diverges = setback && must_converge(now),
                        .loan_failed = last_wave_left_ &&

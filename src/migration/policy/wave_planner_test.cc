@@ -255,6 +255,9 @@ TEST(WavePlanner, EndsACopyThatIsMostlyInVainOnceTheGuestsCanAffordIt) {
     bool due;
   } kCases[] = {
       {"in vain", {.by_heat = {0, 20'000}, .writes_per_s = 7e4, .resends_per_s = 8000}, true},
+      {"cheap to repeat",
+       {.by_heat = {0, 20'000}, .writes_per_s = 7e4, .resends_per_s = 8000, .share_spared = 0.9},
+       false},
       {"too soon", {.by_heat = {0, 21'000}, .writes_per_s = 7e4, .resends_per_s = 8000}, false},
       {"converging", {.by_heat = {0, 20'000}, .writes_per_s = 7e4, .resends_per_s = 4000}, false},
       {"promised 95%", {.by_heat = {0, 20'000}, .writes_per_s = 9e3, .resends_per_s = 8000}, false},

@@ -1,6 +1,7 @@
 #include "migration/transfer/line_sums.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/random.h"
 
@@ -37,6 +38,12 @@ LineSums::Page* LineSums::Guest::find_or_add(uint32_t page) {
   return &pages.back();
 }
 
+void LineSums::Guest::set_state(Page& page, Page::State state) {
+  if (page.state == Page::State::kKept) --outlook.pages_kept;
+  if (state == Page::State::kKept) ++outlook.pages_kept;
+  page.state = state;
+}
+
 void LineSums::watch(GuestIndex guest, uint32_t pages, uint64_t seed) {
   const MutexLock lock(mutex_);
   if (room_ == 0 || guests_.contains(guest)) return;
@@ -56,6 +63,13 @@ void LineSums::forget(GuestIndex guest) {
   if (const auto gone = guests_.extract(guest)) room_ += gone.mapped().room;
 }
 
+LineSums::Outlook LineSums::outlook(GuestIndex guest) {
+  if (!has_watched_) return {};
+  const MutexLock lock(mutex_);
+  const auto watched = guests_.find(guest);
+  return watched != guests_.end() ? watched->second.outlook : Outlook{};
+}
+
 void LineSums::distrust_up_to(uint32_t stamp) {
   const MutexLock lock(mutex_);
   guests_.clear();
@@ -73,7 +87,7 @@ void LineSums::note(const wire::Stale& stale, uint32_t settled) {
       Page* const page = watched->second.find_or_add(number);
       if (page == nullptr) continue;  // Nor will it ever have a record.
       const bool kept = page->state == Page::State::kSent && page->stamp <= settled;
-      page->state = kept ? Page::State::kKept : Page::State::kUnknown;
+      watched->second.set_state(*page, kept ? Page::State::kKept : Page::State::kUnknown);
       page->stamp = stale.stamp();
     }
   }
@@ -99,11 +113,20 @@ std::vector<Lines> LineSums::compare(const wire::Pages& list, uint32_t stamp,
     Page* const page = watched->second.find_or_add(list.pages(i));
     if (page == nullptr || stamp < page->stamp) continue;  // The latter is old news already.
     if (stamp == page->stamp) {                            // It is packed a second time.
-      page->state = Page::State::kUnknown;
+      watched->second.set_state(*page, Page::State::kUnknown);
       continue;
     }
-    if (page->state == Page::State::kKept) changed[i] = sums[i].changed_since(page->sums);
-    *page = {Page::State::kSent, stamp, sums[i]};
+    if (page->state == Page::State::kKept) {
+      constexpr double kPagesRemembered = 16;
+      changed[i] = sums[i].changed_since(page->sums);
+      const double spared =
+          static_cast<double>(std::popcount(~changed[i]) * kLineBytes) / kPageBytes;
+      double& share = watched->second.outlook.share_spared;
+      share += (spared - share) / kPagesRemembered;
+    }
+    watched->second.set_state(*page, Page::State::kSent);
+    page->stamp = stamp;
+    page->sums = sums[i];
   }
   if (std::ranges::all_of(changed, [](Lines lines) { return lines == kAllLines; })) changed.clear();
   return changed;

@@ -25,10 +25,16 @@ class LineSums {
   // They take some 40 MiB at most, and are buffers like those of the streams.
   static constexpr uint32_t kMostPages = 1 << 18;
 
+  struct Outlook {
+    uint32_t pages_kept = 0;  // Stale pages whose old bytes the destination is known to have.
+    double share_spared = 0;  // Of the bytes of those that have lately gone again.
+  };
+
   // Keeps the sums of up to so many of the pages that are sent from now on. The guest must never
   // have been handed over, since a loan changes its frames there. The seed is the same for all.
   void watch(GuestIndex guest, uint32_t pages, uint64_t seed);
   void forget(GuestIndex guest);
+  Outlook outlook(GuestIndex guest);
   // There is no telling which of the stamps up to that one have landed.
   void distrust_up_to(uint32_t stamp);
 
@@ -64,7 +70,9 @@ class LineSums {
   // It has room for all from the start, so that the host's lock never waits for a table to grow.
   struct Guest {
     Page* find_or_add(uint32_t page);  // Null if there is no room.
+    void set_state(Page& page, Page::State state);
 
+    Outlook outlook;
     uint64_t seed = 0;
     uint32_t room = 0;
     uint32_t unseen_up_to = 0;  // A page with no record may have gone stale by this stamp.

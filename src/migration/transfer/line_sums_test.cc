@@ -46,7 +46,10 @@ TEST_F(StalePage, GoesAgainAsTheLinesThatHaveChanged) {
   write(0);
   write(9);
   go_stale(4, 3);
+  EXPECT_EQ(sums.outlook(kGuest).pages_kept, 1);
   EXPECT_EQ(send(5), 0x303U);
+  EXPECT_EQ(sums.outlook(kGuest).pages_kept, 0);
+  EXPECT_GT(sums.outlook(kGuest).share_spared, 0);
 }
 
 TEST_F(StalePage, GoesWholeIfItsStaleMayHaveOvertakenIt) {

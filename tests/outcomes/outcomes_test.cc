@@ -98,6 +98,21 @@ TEST(Scenarios, CommitWithinTheirOwnCapsAtFullGrowth) {
   }
 }
 
+// It changes a line or two in nearly three times as many pages as the link carries.
+TEST(ALoneGuestOfCounters, IsCopiedAtHomeAndKeepsItsWork) {
+  Drain drain{.scenario = parse_scenario("[[template]]\nname = 't'\nsize = '64MiB'\n"
+                                         "[[guests]]\nname = 'g'\ntemplate = 't'\ncount = 1\n"
+                                         "writes_per_s = 8000\nwrite_bytes = 64\nzipf = 0.3\n",
+                                         {1, 1})
+                              .value()};
+  drain.weather = Weather{{100, 100}};
+  const Figures figures = measure(drain).value();
+  std::cout << figures.to_string() << "\n";
+  EXPECT_EQ(figures.state, api::Migration::COMMITTED);
+  EXPECT_LE(figures.over_floor, 1.10);
+  EXPECT_GE(figures.work_kept, 0.95);
+}
+
 class Default : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(Default, IsNoWorseThanTheBestFixedMode) {

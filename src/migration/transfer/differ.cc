@@ -27,6 +27,12 @@ size_t bytes_spared_by(PageView base, const GuestMemory& memory, PageNumber page
   return spared;
 }
 
+bool says_nothing(const wire::Frames::Differences& differences) {
+  const auto is_zero = [](uint64_t code) { return code == 0; };
+  return std::ranges::all_of(differences.bases(), is_zero) &&
+         std::ranges::all_of(differences.slots(), is_zero);
+}
+
 }  // namespace
 
 void Differ::offer_bases(const Group& group, wire::Offer& offer) {
@@ -209,11 +215,14 @@ void Differ::shrink(wire::Frames& frames, Payload& payload) {
     end += bytes;
   };
   for (uint32_t index = 0; const wire::Pages& list : frames.private_pages()) {
+    // A sample would miss the few split pages among a guest's own. One that has its lines summed is
+    // on a link slow enough to try them all.
     const std::vector<Lines> changed = line_sums_.compare(list, frames.stamp(), rest);
     if (!changed.empty() || is_worth_trying(list, rest)) {
       wire::Frames::Differences& differences = *frames.add_differences();
       differences.set_list(index);
       end = shrink(list, frames.stamp(), rest, changed, end, differences);
+      if (says_nothing(differences)) frames.mutable_differences()->RemoveLast();
     } else {
       keep(list.pages_size() * kPageBytes);
     }

@@ -128,7 +128,6 @@ std::vector<Lines> LineSums::compare(const wire::Pages& list, uint32_t stamp,
     page->stamp = stamp;
     page->sums = sums[i];
   }
-  if (std::ranges::all_of(changed, [](Lines lines) { return lines == kAllLines; })) changed.clear();
   return changed;
 }
 

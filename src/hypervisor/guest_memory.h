@@ -95,7 +95,9 @@ class GuestMemory {
   // How many times a page has joined the log.
   virtual uint64_t pages_dirtied() const = 0;
 
-  // Bytes. The pages must be present.
+  // Bytes. The pages must be present. But if it `keeps_old_bytes`, a page that was forgotten may be
+  // read too: it is as it was, provided that `identify` still gives the same frame.
+  virtual bool keeps_old_bytes() const { return false; }
   virtual std::unique_ptr<PageReader> read(std::span<const PageNumber> pages) const = 0;
   // For a checkpoint. A guest on loan may write a copy of a page before `allow_write`, and until
   // that call `read` shows the page as it was handed over.

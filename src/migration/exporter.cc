@@ -386,7 +386,7 @@ void Exporter::expect_resends(GuestIndex guest, int heat) {
   if (heat > 0 && link < kMostPagesPerSForCopies) sent_pages().watch(guest);
   const GuestMemory& memory = group_[guest]->memory();
   if (link >= kMostPagesPerSForSums || situation_.guests[guest].writes_per_s == 0 ||
-      guests_[guest].has_left || memory.mapped_by_kernel() ||
+      guests_[guest].has_left || !memory.keeps_old_bytes() ||
       policy::short_of_processors(situation_))
     return;
   const uint32_t with_splits = std::min(memory.pages(), pages_left(guest) * 3 / 2 + 64);

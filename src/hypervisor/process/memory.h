@@ -29,6 +29,7 @@ class ArenaMemory : public GuestMemory {
 
   void harvest(absl::FunctionRef<void(PageNumber)> visit) override;
   uint64_t pages_dirtied() const override { return control_.pages_dirtied; }
+  bool keeps_old_bytes() const override { return !mapped_by_kernel(); }
   std::unique_ptr<PageReader> read(std::span<const PageNumber> pages) const override;
 
   void warm_up() const override;

@@ -41,7 +41,7 @@ class LineSums {
   // For each Stale, as it is stamped. The messages up to `settled` are known to have landed.
   void note(const wire::Stale& stale, uint32_t settled);
   // For a list of the message with that stamp, whose pages are at the front of `bytes`. Gives the
-  // lines of each that the destination may lack, or nothing if that is all of them all.
+  // lines of each that the destination may lack, or nothing if the guest is not watched.
   std::vector<Lines> compare(const wire::Pages& list, uint32_t stamp,
                              std::span<const std::byte> bytes);
 

@@ -436,7 +436,7 @@ Status Receiver::read_stale(uint32_t stamp, uint32_t guest, uint32_t number, Mut
   const ExclusiveLock lock(state.mutex);
   const bool old_news = state.finished || state.stamps[page[0]] >= stamp;
   if (old_news) return ok();
-  if (memory.mapped_by_kernel() ||
+  if (!memory.keeps_old_bytes() ||
       !(state.has_old_bytes.contains(number) || memory.present(page[0])))
     return protocol_error("page {} differs from one that is not here", number);
   memory.read(page)->copy_to(to);

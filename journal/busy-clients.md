@@ -106,10 +106,23 @@ On one processor nothing is woken from afar, and a request still takes 330 µs, 
 A request makes three messages and 14 switches between threads. In a profile of ours the scheduler had 29% of the time, the rest of the kernel 31%, TLS 10%, and no function of ours 1%.
 To send receipts 16 at a time (8000a519) gave 4,030 to 5,270 reads on one processor for 2,810 to 4,510, but on many processors 1,820 to 2,220 for 1,650 to 2,080. Those are three runs in turn on a busy machine, so it was left out.
 
+## Receipts for reads wait for the tick
+
+A checkpoint that has replies and no writes has used no credit, so nothing waits for its receipt. Those now go once a tick. This takes the place of the batches of 16 above.
+
+| turns on a processor for each small read, two runs each | before | now |
+| --- | --- | --- |
+| The source's `control-out` | 2.9 to 3.5 | 1.7 to 1.8 |
+| The destination's `control-in` | 2.4 to 2.5 | 1.5 to 1.6 |
+| Both guests' processes, both `guests` threads, and the stream back | 8.5 to 8.6 | 8.5 to 8.9 |
+
+So a read makes two messages in place of three, and 12 turns in place of 14. A write is as it was. The machine had a load of 100, at which the rates (1,170 to 1,200, and 1,240 to 1,580) tell nothing apart.
+Eight threads in a row still wake each other. To let the thread that hears a guest write the stream would spare two. It was not built: that thread serves every guest's faults, and a full socket must not stop it.
+
 ## Next
 
-1. Let the destination keep a stale page's bytes, and the source know which lines were written at home. That is the gap of every `counters`.
+1. Time [the sums of lines](line-sums.md) and the receipts on a quiet machine, and the main job beside them.
 2. Take a sibling's private page as a base, for [real forks](more-bases.md#what-each-kind-gains-in-a-drain-of-real-guests).
-3. Stop a last wave without a loan if its clients are already known to ask for more than the link.
-4. For a lone client, let one thread at each end hear the guest and write the stream, and let receipts ride with requests.
-5. Size the rings by the path. They still carry 63 pages in a round trip.
+3. Stop a last wave without a loan if its clients are already known to ask for more than the link. Those of the 4 GiB case keep 75 ms of the link waiting, so a loan has little room under 100 ms. Its 210 ms have not been traced.
+4. For a lone client, let one thread at each end hear the guest and write the stream, without blocking.
+5. Size the rings by the path. They still carry 63 pages in a round trip, which at 10 ms and behind the copy is about what that case's clients ask for.

@@ -32,3 +32,33 @@ It serves only simulated guests, since the bytes of a QEMU guest's stale pages a
 
 It counted a stale page as a whole one. So a lone guest that outran the link seemed to get nowhere, and was lent with its pages missing. It now takes off what differences have lately spared.
 
+
+## Splits among a guest's own pages
+
+The sums gained little at 30 ms, so resends were not that case's cause. A list of pages was tried against the template only if a sample of one in 16 resembled it, and after 64 misses only one list in 16 was sampled.
+A guest of `counters` has a few split pages among many that are wholly its own. Those that it still lacked on loan went whole. A guest that has its lines summed now has every page tried.
+
+## What each gains
+
+These are single runs of `simulate-drain`, which are exact. Each cell is times the floor, and the least work kept. Each column adds to the one before it.
+
+| | before | sums | the planner | every page tried |
+| --- | --- | --- | --- | --- |
+| `counters` 1/128 | 1.078; 100% | | 1.029; 100% | **0.994**; 100% |
+| 12 guests, 128 bytes, uniform, 200 Mbit/s | 1.096; 99% | | 1.054; 99% | **1.003**; 99% |
+| 20 guests, 8 bytes, 300 Mbit/s, 30 ms | 1.087; 97% | | 1.076; 97% | **1.013**; 98% |
+| Two busy guests among 14, 200 Mbit/s | 1.024; 96% | 1.021; 99% | the same | 1.020; 99% |
+| One guest that writes 2.7 times the link | 1.148; 84% | **1.041; 99%** | the same | the same |
+| 4.6 times | 1.095; 74% | 1.018; 78% | 1.061; **95%** | |
+| 6.6 times | 1.129; 73% | 1.028; 76% | 1.091; **91%** | |
+| `touching` with writes of 1 KiB | 1.333; 100% | | 1.329; 100% | **1.244**; 100% |
+
+An empty cell was not run. The variants are those of 849cb6ce at half their size. The planner's part trades 4 to 6% of the time for work, where without it guests kept less than the 80% that they are promised.
+Three variants also ran between real agents, and were verified. The machine had a load of 350, so their times say nothing. **None of this has been timed on a quiet machine, and nor has what the sums cost guests whose writes fill their pages.**
+
+Our first version took any memory that the kernel does not map to keep its bytes. The guest of `tests/boundary` does not, and its drain aborted. A hypervisor now says so (`GuestMemory::keeps_old_bytes`).
+
+## What stands in the way of `touching` with 1 KiB
+
+This is a reckoning. Its guests split 20,000 pages a second, and 1 KiB of each is 57% of the link. The template takes 56% of the floor, and nobody is lent before it has crossed.
+So the new bytes of that time alone are about 0.3 of the floor. To reach 1.10 the guests would have to run there while their template is missing, which costs far more than 5% of their work.

@@ -58,7 +58,7 @@ Families of three real guests at 100 Mbit/s sent 5.5 MB in place of 7.2 (Redis),
 ## What is left
 
 `counters` at 1/32 stays at 1.064 to 1.065, against a goal of 1.05. It sends 1,731 MiB for 1,640. By its rates, the rest is cold pages that are written between their first sending and their guest's handover.
-No cache can foresee those. The hypervisor would have to say which lines were written at home, as it does on loan, and the destination to keep a stale page's bytes.
+No cache can foresee those. The hypervisor would have to say which lines were written at home, as it does on loan, and the destination to keep a stale page's bytes. [Sums of lines](line-sums.md) have since done without the first.
 
 ## What each kind gains in a drain of real guests
 

@@ -109,7 +109,7 @@ TEST(ALoneGuestOfCounters, IsCopiedAtHomeAndKeepsItsWork) {
   const Figures figures = measure(drain).value();
   std::cout << figures.to_string() << "\n";
   EXPECT_EQ(figures.state, api::Migration::COMMITTED);
-  EXPECT_LE(figures.over_floor, 1.10);
+  EXPECT_LE(figures.over_floor, 1.06);
   EXPECT_GE(figures.work_kept, 0.95);
 }
 

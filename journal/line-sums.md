@@ -62,3 +62,7 @@ Our first version took any memory that the kernel does not map to keep its bytes
 
 This is a reckoning. Its guests split 20,000 pages a second, and 1 KiB of each is 57% of the link. The template takes 56% of the floor, and nobody is lent before it has crossed.
 So the new bytes of that time alone are about 0.3 of the floor. To reach 1.10 the guests would have to run there while their template is missing, which costs far more than 5% of their work.
+
+## A seed that this moved
+
+Seed 3459 of the simulation now fails, in the registry. After a restore the liar rejoins and names a neighbour, which is then awaited, as `recovery/stamps.h` says. `Liar::check_changes` does not allow that. Which of the two is wrong has not been decided.

@@ -121,7 +121,7 @@ Eight threads in a row still wake each other. To let the thread that hears a gue
 
 ## Next
 
-1. Time [the sums of lines](line-sums.md) and the receipts on a quiet machine, and the main job beside them.
+1. Trace the recalls of `counters` that came with the sums of lines. Then time [those](line-sums.md#between-real-agents) and the receipts on a quiet machine, and the main job beside them.
 2. Take a sibling's private page as a base, for [real forks](more-bases.md#what-each-kind-gains-in-a-drain-of-real-guests).
 3. Stop a last wave without a loan if its clients are already known to ask for more than the link. Those of the 4 GiB case keep 75 ms of the link waiting, so a loan has little room under 100 ms. Its 210 ms have not been traced.
 4. For a lone client, let one thread at each end hear the guest and write the stream, without blocking.

@@ -54,7 +54,7 @@ These are single runs of `simulate-drain`, which are exact. Each cell is times t
 | `touching` with writes of 1 KiB | 1.333; 100% | | 1.329; 100% | **1.244**; 100% |
 
 An empty cell was not run. The variants are those of 849cb6ce at half their size. The planner's part trades 4 to 6% of the time for work, where without it guests kept less than the 80% that they are promised.
-Three variants also ran between real agents, and were verified. The machine had a load of 350, so their times say nothing. **None of this has been timed on a quiet machine, and nor has what the sums cost guests whose writes fill their pages.**
+**None of this has been timed on a quiet machine, and nor has what the sums cost guests whose writes fill their pages.**
 
 Our first version took any memory that the kernel does not map to keep its bytes. The guest of `tests/boundary` does not, and its drain aborted. A hypervisor now says so (`GuestMemory::keeps_old_bytes`).
 
@@ -66,3 +66,20 @@ So the new bytes of that time alone are about 0.3 of the floor. To reach 1.10 th
 ## A seed that this moved
 
 Seed 3459 of the simulation now fails, in the registry. After a restore the liar rejoins and names a neighbour, which is then awaited, as `recovery/stamps.h` says. `Liar::check_changes` does not allow that. Which of the two is wrong has not been decided.
+
+## Between real agents
+
+These ran in turn on a machine with a load of 30 to 90, and all were verified. The variants are single runs, five side by side, at their full size.
+
+| times the floor; least work kept | before | now |
+| --- | --- | --- |
+| 12 guests, 128 bytes | 1.126; 98% | 1.028; 98% |
+| 20 guests, 8 bytes, 30 ms | 1.207; 97% | 1.065; **94%** |
+| One guest | 1.189; 83% | 1.065; 99% |
+| `touching` with 1 KiB | 1.385; 100% | 1.343; 99% |
+| `counters` 1/32 beside those: times the floor, and recalls | 1.60 (28) | **1.79 (65)** |
+| `counters` 1/32 alone, four runs | 1.131, 1.068, 1.067, 1.064, with no recall | **1.178 (8)**, 1.025, 1.013, **1.220 (21)** |
+| Their worst stalls in ms | 48, 12, 15, 20 | 59, 32, 33, 85 |
+
+**So `counters` met its goal in two runs, and in the other two it recalled guests and was slower than before.** That has not been traced, and comes first. The simulator does not show it.
+A guess is that the guests are now lent sooner than the way back is shown to carry them. The late [receipts](busy-clients.md#receipts-for-reads-wait-for-the-tick) were in the same build, and have not been ruled out.

@@ -25,10 +25,6 @@ The last look at the cordon is left out of the second, since it must follow the 
 
 Every command began by reading the revocations. That now rides on its first read, which is made again if the list has news.
 
-## The member
-
-A call with a fence began with an ordered read, only because an `ABORTED` from a stale read could not be tried again in place. Now it can. A heartbeat with news also began with one, and now has its own write serve as the barrier for judging the inventory.
-
 ## What stands in the way
 
 - The five steps at the end are the commit protocol, and each waits for the other host or for the one before it.

@@ -297,22 +297,20 @@ Result<Answer> HostCalls::answer(const std::string& caller, Request request) {
   Answer answer;
   // Only its caller can say whether it still wants a call that may have been fenced off.
   RETURN_IF_ERROR(until_applied([&, first = true]() mutable -> Result<bool> {
-    const bool glances = std::exchange(first, false);
-    ASSIGN_OR_RETURN(answer, attempt(caller, request, grounds, glances));
-    // An agent quits at ABORTED, and a stale read may have hidden that it need only rejoin.
-    if (glances && answer.code() == static_cast<int>(Code::kAborted)) return false;
+    ASSIGN_OR_RETURN(answer, attempt(caller, request, grounds, std::exchange(first, false)));
     return !answer.overtaken() || !grounds.fences.empty();
   }));
   return answer;
 }
 
 Result<Answer> HostCalls::attempt(const std::string& caller, const Request& request,
-                                  const Grounds& grounds, bool may_glance) {
+                                  const Grounds& grounds, bool first) {
   const auto store = std::make_shared<GuardedStore>(*store_);
   // No revision is so high, and a condition adds one to it.
   const Revision seen{std::clamp<int64_t>(request.seen(), 0, int64_t{1} << 62)};
   const Incarnation self{caller, request.incarnation()};
   Answer answer;
+  const bool may_glance = first && grounds.fences.empty();
   const Status status = [&] {
     ASSIGN_OR_RETURN(const Snapshot records, admit(*store, caller, request, grounds, may_glance));
     if (request.has_stamp()) {
@@ -324,7 +322,8 @@ Result<Answer> HostCalls::attempt(const std::string& caller, const Request& requ
     store->guard(grounds.fences, seen);
     return Call(Registry(store), *store, self, records, answer).run(request, keeper_);
   }();
-  if (store->overtaken()) {
+  // An agent quits at ABORTED, and a stale read may have hidden that it need only rejoin.
+  if (store->overtaken() || (may_glance && absl::IsAborted(status))) {
     answer.set_overtaken(true);
   } else if (absl::IsUnavailable(status) || absl::IsResourceExhausted(status)) {
     return status;

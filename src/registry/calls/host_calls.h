@@ -32,7 +32,7 @@ class HostCalls {
 
  private:
   Result<calls::Answer> attempt(const std::string& caller, const calls::Request& request,
-                                const Grounds& grounds, bool may_glance);
+                                const Grounds& grounds, bool first);
 
   const std::shared_ptr<Store> store_;
   const std::string keeper_;

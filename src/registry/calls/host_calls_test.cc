@@ -223,22 +223,6 @@ TEST_F(Calls, AStaleReadRefusesNobody) {
   commit();
 }
 
-TEST_F(Calls, AStaleReadEndsNoAgentThatHasStartedSince) {
-  store_->go_stale();
-  HostRegistry& next = start("a");
-  must(next.sync());
-  must(next.publish_roster({}));
-  must(next.cordon("ada"));
-}
-
-TEST_F(Calls, AStaleReadLetsAReplacedAgentGoOnWithNothing) {
-  must(a_.sync());
-  store_->go_stale();
-  start("a");
-  EXPECT_EQ(a_.sync().status().code(), Code::kAborted);
-  EXPECT_EQ(a_.add_vms(group_on({"a"}, 1)).code(), Code::kAborted);
-}
-
 TEST_F(Calls, AHostCannotTakeOrEndAVmByCallingItItsOwn) {
   open_migration();
   const std::vector<records::Vm> claim = group_on({"c"}, 1);

@@ -165,13 +165,9 @@ Result<Incarnation> Registry::register_host(records::Host host) {
 Status Registry::keep_alive(const Incarnation& self, const std::string& address,
                             const std::string& keeper) {
   const std::string key = keys::alive(self.host);
-  // A stale read can only delay this by a heartbeat. A refusal must be certain.
-  return until_applied([&, first = true]() mutable -> Result<bool> {
-    const bool glances = std::exchange(first, false);
-    const std::vector<KeyRange> name = keys_of_name(self.host);
-    ASSIGN_OR_RETURN(const Snapshot before, glances ? store_->glance(name) : store_->read(name));
-    if (Status held = check_held(self, address, before); !held.ok())
-      return glances ? Result<bool>(false) : held;
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot before, store_->read(keys_of_name(self.host)));
+    RETURN_IF_ERROR(check_held(self, address, before));
     if (before.has(key, keeper)) return true;
     return try_write(
         *store_, {.conditions = {is_current(self), Condition::not_written_since(KeyRange::only(key),

@@ -7,13 +7,12 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
-1. **A shutdown does not save a copy in quarantine,** which may be its VM's only one. A drain says that such a host must not be switched off, but `reboot` asks nobody. The test is `test_a_shutdown_saves_a_copy_in_quarantine_that_is_the_only_one`.
+1. **A shutdown does not save a VM whose commit no member settles,** so it is lost if both its hosts go down ([saves.md](saves.md#what-a-failed-move-has-left)). The test is `test_a_shutdown_saves_a_vm_whose_commit_no_member_settles`.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
 1. **A stray member that was restored from a snapshot is followed while all the others are silent.** The test is `test_a_stray_member_that_was_restored_is_not_followed`.
 1. **Members' images from before two changes of their key pass for current,** since a stamp is sealed with two keys ([the entry](bug-old-members-cannot-read-a-seal.md)): `KnownDefect.ImagesFromBeforeTwoChangesOfTheMembersKeyDoNotPassForCurrent`.
-1. **A host that gets a new name, state folder and address at once counts as a second host,** so its drain ignores the older VMs. For VMs that an earlier build started, the name and the folder are enough. The test is `test_a_host_with_a_new_name_folder_and_address_is_not_empty`.
 1. **While a host's agent is stopped, a clone can get its name,** if NAT hides the host's address or it last registered with an earlier build ([the entry](bug-cloned-host-takes-the-name-of-a-live-agent.md)). The test is `test_also_if_the_hosts_calls_never_came_from_its_address`.
 1. **If the members' disks are lost, a silent host that joined after the snapshot is awaited only if another host remembers it.** Each remembers the next eight by name: `KnownDefect.ASilentHostThatJoinedAfterTheSnapshotIsAwaited`.
 1. **Setting the wall clock back can swap two given-up writes that arrived within one tick,** or within 50 ms if it is set by less than that. The kernel has no finer record ([order-of-writes.md](order-of-writes.md), [bug-wall-clock-swaps-writes.md](bug-wall-clock-swaps-writes.md)). The test is `Arrival.KnownDefectAlsoIfItIsSetBackByLittle`.
@@ -33,7 +32,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
-1. **A VM with a disk is called `lost` while its host runs without its state folder, and is `stopped` once that is back,** against P9. A deletion meanwhile erases the disk. Its record would have to say that it has one, so that it could be `unknown`. The test is `test_a_vm_whose_state_folder_is_not_mounted_is_not_called_lost`.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends
@@ -53,9 +51,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A client waits for too long, or its request fails
 
-1. **If a lent guest's keeper dies on the source, the guest has no network until the commit, and loses its memory unless that comes,** against P3. The keeper has the tap, and holds the QEMU that has the private pages ([held-qemu.md](held-qemu.md)). The test is `test_a_lent_guest_outlives_its_process_on_the_source[keeper-a]`.
 1. **redis-py's asyncio `RedisCluster` can fail a command after a move,** which is then not executed. It does at about every fifth move with one task, and more often with several ([the entry](bug-cluster-clients-miss-a-move.md)): `asyncio-client-fails-at-every-fifth-move`, `test_so_does_one_that_several_tasks_use_at_once`.
-1. **A drain that gives up its loans under many writers has kept clients waiting for 1.4 to 3.6 s.** With 160 writers and `--bandwidth 3mbit`, one aborted after 127 s. Neither was traced. The drill `many_writers` of `tests/check` stages that, and its three runs committed with waits of at most 0.3 s, so no test can be expected to fail.
 1. **On a very busy machine, a way back that falls to 200 kbit/s can keep a client waiting for just over a second.** A loan may take about 0.9 s of that by design. `test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle` failed in 1 run of 20 at a load of 115, with 1.026 s.
 1. **If a path that was slow from the start is cut within 0.1 s of its recovery, a client waits for up to 1.6 s,** against P4. The source has not yet heard that the long lease was replaced ([bug-lease-outlasts-a-slow-start.md](bug-lease-outlasts-a-slow-start.md)). The test is `SlowStart.KnownDefectAndOfOneThatComesJustAsThePathRecovers`.
 
@@ -64,6 +60,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **At 10,000 hosts, one member that works alone is overloaded, and the others may not get through to it to finish their start.** They now keep a place in its queue of connections, which has not been tried at that size
    ([overload.md](overload.md#what-went-wrong)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
 1. **One client without a pipeline gets 2,100 requests a second from a lent VM, where the goal is 5,000,** and `counters` takes 1.06 times its floor, where the goal is 1.05 ([loan-windows.md](loan-windows.md), [more-bases.md](more-bases.md)). Only their benchmarks show them.
+1. **The loans of 4,000 VMs with busy clients fail, so they stand still for over a second,** and the source then holds its lock for up to a second ([four-thousand.md](four-thousand.md)). Only a quiet machine shows it, with `bench/run sandboxes-x4`.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.
 
@@ -71,6 +68,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 Seeds take other paths with every change. The seeds named here no longer fail, which does not show that their causes have gone. None showed a lost copy.
 
+- On a branch of 004da969 that shifts the simulator's turns, seed 2721, alone of 9,000, reported a stall of 12 ms where a guest had stood for 52. That guest's process was killed on both hosts after its commit had won, and it was taken back. The cause was not traced, and it has no scripted test.
 - At 469a55b7, seed 1000 with `--random-planner` found a guest that took no step for 5.02 s more than its pace asks. It had been free to run for 0.31 s between two loans, a little less than its steps are apart, and was then stopped for 4.8 s. So the judge may have been at fault. It has no scripted test.
 - At b284c63, five seeds of a million failed. In 300020378 the judge took a true word for false. In 300781858 a guest without a loan stayed stopped for over 5 s on a source that had neither a link nor etcd, and that seemed to be rightly in doubt.
   In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice. An independent check traced all five, and found no bug of the system left among them.

@@ -344,6 +344,7 @@ KEEP_ALL = {
     "to_disk_ledger": 92,
     "shutdown_ledger": 92,
     "busy_saves": 92,
+    "stranded_saves": 92,
     "roll_ledger": 93,
     "rebalance_ledger": 94,
     "upgrade_ledger": 95,
@@ -351,6 +352,8 @@ KEEP_ALL = {
     "real_saves": 96,
     "disk_moves": 97,
     "large_ledger": 89,
+    "timed_shutdown_ledger": 92,
+    "joining_ledger": 98,
 }
 JUDGES |= {name: kept_all(promise) for name, promise in KEEP_ALL.items()}
 

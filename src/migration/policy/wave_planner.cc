@@ -13,6 +13,10 @@ namespace {
 using Options = api::MigrationOptions;
 using Step = Ladder::Step;
 
+// More guests on loan commit no sooner. They cost both hosts processor time, and overtake each
+// other.
+constexpr size_t kMostAwayInOrder = 128;
+
 std::string advice_on_stop(const Situation& now, Duration stop) {
   return fmt::format(
       "without a loan the VMs would stand still for about {}, and they may for {}; allow that with "
@@ -44,6 +48,10 @@ Guests WavePlanner::review(const Situation& now) {
   std::ranges::copy(now.at(Place::kLeaving), std::back_inserter(lacking_));
   line_is_fresh_ = false;
   handovers_ = 0;
+  // A guest that has come home from a loan keeps its place in the order.
+  if (const Guests home = in_order_ && !ready_.empty() ? waiting(now) : Guests();
+      !home.empty() && home.front() < ready_.back())
+    ready_.clear();
 
   // Cold pages must go in any case. But a host that is short of processors sends them no faster
   // than the guests allow.
@@ -160,6 +168,11 @@ Guests WavePlanner::due(const Situation& now) {
   const bool copied =
       !wave_.empty() && (wave_.lacks_at_most(now, may_lack_) || wave_.converged(now));
   if (!copied && ready_.empty()) return {};
+  // A guest is better off at home than waiting its turn for the link, or for the hosts.
+  // Without a loan all stand still from the first on, so they go as fast as leases allow: thousands
+  // at once would hold the host's lock until those had run out.
+  const size_t most = lends_ ? kMostHandoversInATick : 16 * kMostHandoversInATick;
+  if (!copied && handovers_ >= most) return {};
   if (holds_back(now)) {
     wave_.add(std::exchange(ready_, {}));  // Their copy must be kept up.
     return {};
@@ -167,17 +180,20 @@ Guests WavePlanner::due(const Situation& now) {
   if (copied) {
     wave_.forget_those_who_left(now);
     ready_ = wave_.take();
-    sort_lightest_first(now, ready_);  // The busiest have the most to lose on loan.
+    if (in_order_) {
+      std::ranges::sort(ready_);
+    } else {
+      sort_lightest_first(now, ready_);  // The busiest have the most to lose on loan.
+    }
     last_wave_left_ = last_wave_;
   }
 
-  // A guest is better off at home than waiting its turn for the link, or for the hosts.
-  // Without a loan all stand still from the first on, so they go as fast as leases allow: thousands
-  // at once would hold the host's lock until those had run out.
-  const size_t most = lends_ ? kMostHandoversInATick : 16 * kMostHandoversInATick;
+  if (!now.may_hand_over) return {};
   Guests due;
   double ahead = frames_of(now, lacking_);
+  const size_t away = in_order_ ? now.departed().size() : 0;
   for (const GuestIndex guest : ready_) {
+    if (in_order_ && away + due.size() >= kMostAwayInOrder) break;
     const bool would_wait = lends_ && !at_once && ahead > negligible_frames(now);
     if (now.guests[guest].rests || would_wait || handovers_ + due.size() >= most) break;
     ahead += now.guests[guest].backlog;
@@ -211,9 +227,13 @@ bool WavePlanner::must_converge(const Situation& now) const {
 
 // The commit needs every guest away at once, so nobody leaves for it before that can work. Once
 // they are leaving, only a loan that fails stops them: a crowd's handovers keep the hosts so busy
-// that the way back seems starved, and it would seem so for as long as half of them waited on loan.
+// that a lease comes late and the way back seems starved, and it would seem so for as long as half
+// of them waited on loan.
 bool WavePlanner::holds_back(const Situation& now) const {
-  if (!now.may_hand_over || (!lends_ && !can_stop(now))) return true;
+  const auto away = [](const GuestFigures& guest) { return guest.place == Place::kAway; };
+  const bool leaving = lends_ && last_wave_ && !ready_.empty();
+  if (!now.may_hand_over && !(leaving && std::ranges::any_of(now.guests, away))) return true;
+  if (!lends_ && !can_stop(now)) return true;
   if (!last_wave_) return false;
   const auto unfit = [](const GuestFigures& guest) {
     return guest.rests || guest.place == Place::kReturning;

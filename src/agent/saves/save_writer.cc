@@ -41,14 +41,25 @@ Status SaveWriter::write(const std::string& file, Manner manner) {
   return ok();
 }
 
-// A disk's cache would hide its speed for a while, so the trial ends with a sync. At the end of a
-// save the page tables are walked once more.
+// A disk's cache hides its speed for some seconds, so only the trial's second half gives the rate,
+// and ends with a sync. At the end of a save the page tables are walked once more.
 Status SaveWriter::rehearse(Duration survey_time) {
-  constexpr Duration kTrial = 1s;
-  RETURN_IF_ERROR(
-      write_pages(0, kHottest, [&] { return host_.lock.now() - created_at_ > kTrial; }));
+  constexpr Duration kTrial = 10s;
+  const auto write_for = [&](Duration time) REQUIRES(host_lock) {
+    return write_pages(0, kHottest, [&] { return host_.lock.now() - created_at_ > time; });
+  };
+  RETURN_IF_ERROR(write_for(kTrial / 2));
+  const Instant halfway = host_.lock.now();
+  const uint64_t first_half = frames_written_;
+  RETURN_IF_ERROR(write_for(kTrial));
   RETURN_IF_ERROR(crew_.for_each_unlocked(1, [&](size_t) { return file_->sync(); }));
-  forecast_end_ = host_.lock.now() + from_seconds(seconds_left()) + survey_time;
+  const Instant now = host_.lock.now();
+  const uint64_t timed = frames_written_ - first_half;
+  const double left = timed == 0
+                          ? seconds_left()
+                          : to_seconds(now - halfway) * static_cast<double>(sender_.frames_left()) /
+                                static_cast<double>(timed);
+  forecast_end_ = now + from_seconds(left) + survey_time;
   return ok();
 }
 

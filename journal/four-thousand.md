@@ -82,7 +82,9 @@ In 40 draws, before the changes above, every mode committed and kept every promi
 On the 11 slow ones it was over 5% slower than one of those twice: by a tenth in seed 14, and 2.1 times in seed 8. The survey passes those, since no mode is easy on the guests there.
 Since guests with busy clients wait for the last wave, seed 8 takes 1.89 s both by default and by pre-copy, and `ABusyCrowdOnSlowHosts.*` holds it to that. Seed 14 still takes 0.88 s, against 0.80 s by relay. The other draws were not repeated.
 
-## Next
+## What was left
+
+[turns-at-the-lock.md](turns-at-the-lock.md) tried the first three, which shortened no drain, and sums up what stands in the way.
 
 1. **Let pages go beside the maps.** The source sends every map before any page, on one stream, with two turns at each host's lock for each of 17,000 messages. Several maps in a message would do, or a fork's map as its difference from a sibling's.
 2. **Find what holds the way back as a crowd leaves.** It carried 600 to 1,500 pages a second while the destination called itself backlogged, and the credit and the messages shrink with that figure.

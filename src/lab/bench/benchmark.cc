@@ -9,6 +9,7 @@
 #include "lab/bench/bare_copy.h"
 #include "lab/bench/late_client.h"
 #include "lab/bench/outcome_check.h"
+#include "lab/bench/patience.h"
 #include "lab/bench/process_stats.h"
 #include "lab/bench/state_check.h"
 
@@ -122,7 +123,8 @@ class Trial {
  private:
   Status read_hosts(api::Host HostFigures::*when) {
     for (size_t i = 0; i < result_.hosts.size(); ++i) {
-      ASSIGN_OR_RETURN(result_.hosts[i].*when, testbed_.hosts()[i].agent.get_host());
+      ASSIGN_OR_RETURN(result_.hosts[i].*when,
+                       patiently([&] { return testbed_.hosts()[i].agent.get_host(); }));
     }
     return ok();
   }

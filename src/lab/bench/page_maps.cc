@@ -3,9 +3,19 @@
 #include <cstring>
 
 #include "control/client/parallel.h"
+#include "lab/bench/patience.h"
 
 namespace caravan {
 namespace {
+
+Result<std::string> download(const BenchHost& host, const std::string& guest) {
+  std::string bytes;
+  RETURN_IF_ERROR(host.agent.get_page_map(guest, [&](std::string_view more) {
+    bytes += more;
+    return ok();
+  }));
+  return bytes;
+}
 
 // No call gives a template's frames, but a guest that has written nothing maps exactly those.
 Result<PageMap> page_map_of(const BenchHost& host, const TemplateSpec& image) {
@@ -36,11 +46,7 @@ Result<PageMaps> page_maps_of(const Testbed& testbed, const std::vector<BenchGue
 }  // namespace
 
 Result<PageMap> page_map_of(const BenchHost& host, const std::string& guest, uint32_t pages) {
-  std::string bytes;
-  RETURN_IF_ERROR(host.agent.get_page_map(guest, [&](std::string_view more) {
-    bytes += more;
-    return ok();
-  }));
+  ASSIGN_OR_RETURN(const std::string bytes, patiently([&] { return download(host, guest); }));
   if (bytes.size() != pages * sizeof(uint64_t)) {
     return error(Code::kDataLoss, "{} has {} pages, but its map has {} bytes", guest, pages,
                  bytes.size());

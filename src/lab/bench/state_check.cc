@@ -10,6 +10,7 @@
 
 #include "control/client/parallel.h"
 #include "lab/bench/content_check.h"
+#include "lab/bench/patience.h"
 #include "lab/bench/process_stats.h"
 #include "lab/bench/twins.h"
 
@@ -92,7 +93,8 @@ class StateCheck {
 
   Status check_owner(const BenchGuest& guest) const {
     const std::string& owner = testbed_.hosts()[host_of(guest)].name();
-    ASSIGN_OR_RETURN(const records::Vm record, testbed_.client().registry().vm(guest.name()));
+    ASSIGN_OR_RETURN(const records::Vm record,
+                     patiently([&] { return testbed_.client().registry().vm(guest.name()); }));
     const std::string& running_on = vms_.at(guest.name()).host();
     if (running_on == owner && record.host() == owner) return ok();
     return error(Code::kDataLoss, "{} should be on the {}, but is on the {}, and etcd says the {}",
@@ -167,7 +169,7 @@ class StateCheck {
   static Status check_accounts(const BenchHost& host, uint64_t mapped) {
     const Instant deadline = Clock::now() + kReleaseTimeout;
     while (true) {
-      ASSIGN_OR_RETURN(const api::Host figures, host.agent.get_host());
+      ASSIGN_OR_RETURN(const api::Host figures, patiently([&] { return host.agent.get_host(); }));
       if (figures.frames_used() == mapped && figures.frames_reserved() == 0) break;
       if (Clock::now() > deadline) {
         return error(Code::kDataLoss,
@@ -176,7 +178,8 @@ class StateCheck {
       }
       std::this_thread::sleep_for(50ms);
     }
-    ASSIGN_OR_RETURN(const api::HostCheck check, host.agent.check_host());
+    ASSIGN_OR_RETURN(const api::HostCheck check,
+                     patiently([&] { return host.agent.check_host(); }));
     if (check.problems().empty()) return ok();
     return error(Code::kDataLoss, "`host check {}` fails: {}", host.name(),
                  fmt::join(check.problems(), "; "));

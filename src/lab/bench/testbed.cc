@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "control/client/apply.h"
+#include "lab/bench/patience.h"
 
 namespace caravan {
 namespace {
@@ -86,8 +87,8 @@ Status Testbed::start_hosts(uint64_t source_cap_bytes) {
   RETURN_IF_ERROR(cluster_->add_hosts({source, destination}));
 
   for (const char* name : {kSourceName, kDestinationName}) {
-    ASSIGN_OR_RETURN(AgentClient agent, client().agent(name));
-    ASSIGN_OR_RETURN(const api::Host host, agent.get_host());
+    ASSIGN_OR_RETURN(AgentClient agent, patiently([&] { return client().agent(name); }));
+    ASSIGN_OR_RETURN(const api::Host host, patiently([&] { return agent.get_host(); }));
     hosts_.push_back({std::move(agent), static_cast<pid_t>(host.pid()), host.memory_cap_bytes(),
                       host.store_path()});
   }
@@ -108,7 +109,7 @@ Status Testbed::make_guests() {
 
 // A cap is fixed as its agent starts, and only making the guests shows what they take.
 Status Testbed::restart_with_source_free(uint64_t bytes) {
-  ASSIGN_OR_RETURN(const api::Host figures, source().agent.get_host());
+  ASSIGN_OR_RETURN(const api::Host figures, patiently([&] { return source().agent.get_host(); }));
   guests_.clear();
   hosts_.clear();
   cluster_.reset();
@@ -125,7 +126,7 @@ Status Testbed::among_clients(const std::function<Status()>& work) const {
 Result<Testbed::Vms> Testbed::list_vms() const {
   Vms all;
   for (const BenchHost& host : hosts_) {
-    ASSIGN_OR_RETURN(const AgentClient::Vms vms, host.agent.list_vms());
+    ASSIGN_OR_RETURN(const AgentClient::Vms vms, patiently([&] { return host.agent.list_vms(); }));
     for (const api::Vm& vm : vms) {
       if (vm.host() == host.name() && !all.emplace(vm.name(), vm).second) {
         return error(Code::kDataLoss, "both hosts claim {}", vm.name());
@@ -162,7 +163,8 @@ Status Testbed::on_each_host(Command command) const {
     for (const auto& [name, vm] : vms) {
       if (vm.host() == host.name()) names.push_back(name);
     }
-    if (!names.empty()) RETURN_IF_ERROR((host.agent.*command)(names).status());
+    if (!names.empty())
+      RETURN_IF_ERROR(patiently([&] { return (host.agent.*command)(names); }).status());
   }
   return ok();
 }

@@ -1,13 +1,25 @@
 #include "migration/policy/ladder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "migration/policy/model.h"
 #include "migration/policy/tuning.h"
 
 namespace caravan::policy {
 
+// Each wait counts for a few ticks at most, so that a host which has stood still once is not
+// starved.
+void Ladder::watch_host(const Situation& now) {
+  constexpr int kReviewsRemembered = 50;
+  const Duration wait = std::min<Duration>(now.watched - std::exchange(reviewed_at_, now.watched),
+                                           20 * kTickInterval);
+  between_reviews_ += (wait - between_reviews_) / kReviewsRemembered;
+  best_pages_per_s_ = std::max(best_pages_per_s_, now.link.pages_per_s);
+}
+
 void Ladder::review(const Situation& now, Troubles troubles) {
+  watch_host(now);
   const double rate = std::min(now.link.pages_per_s, now.back.pages_per_s);
   const bool had_stepped = step_ != Step::kFree;
   // With little left to send, a burst would pass for a fast link.
@@ -36,6 +48,14 @@ void Ladder::start_again(const Situation& now) {
 std::optional<double> Ladder::ration(const Situation& now) const {
   if (step_ == Step::kFree) return std::nullopt;
   return (step_ == Step::kSlow ? kRations.front() : kRations.back()) * now.link.pages_per_s;
+}
+
+// A host that misses half of its ticks is starved, and its guests, their clients and their failing
+// loans take the processors that the copy needs. A stop ends all that, so the present rate says
+// nothing of it. It may overrun, and be ended by the protocol, so it is the last resort.
+double Ladder::rate_in_a_stop(const Situation& now) const {
+  const bool starved = now.stuck_for > kStuckUntilStopped && between_reviews_ > 2 * kTickInterval;
+  return starved ? best_pages_per_s_ : now.link.pages_per_s;
 }
 
 }  // namespace caravan::policy

@@ -39,11 +39,18 @@ class Ladder {
   Step step() const { return step_; }
   // How many pages a second the guests may add to the backlog, if there is a limit.
   std::optional<double> ration(const Situation& now) const;
+  // The pages a second to expect while the guests stand still.
+  double rate_in_a_stop(const Situation& now) const;
 
  private:
+  void watch_host(const Situation& now);
+
   Step step_ = Step::kFree;
   bool went_back_ = false;
   double rate_at_step_ = 0;  // What the link's narrower direction carried then.
+  double best_pages_per_s_ = 0;
+  Duration reviewed_at_{};
+  Duration between_reviews_ = kTickInterval;  // Lately.
 };
 
 }  // namespace caravan::policy

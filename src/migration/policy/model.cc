@@ -166,10 +166,11 @@ bool worth_a_crawl(const Situation& now, const Guests& wave) {
          share_left(now, wave) <= kBudgetIfOutrun.to_faults;
 }
 
-Duration stop_time(const Situation& now, const Guests& guests) {
+Duration stop_time(const Situation& now, const Guests& guests, double pages_per_s) {
   const double frames =
       std::min(now.total(&GuestFigures::pages, guests), static_cast<double>(now.footprint));
-  return time_to_send(now, (now.shares_left + frames_of(now, guests)) / kSureShare) +
+  const double left = now.shares_left + frames_of(now, guests);
+  return from_seconds(left > 0 ? left / kSureShare / pages_per_s : 0) +
          from_seconds(frames / std::max(kAuditPagesPerS, now.audit_pages_per_s)) +
          2 * now.round_trip;
 }

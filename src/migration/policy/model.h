@@ -100,7 +100,8 @@ bool affordable(const Situation& now, const Guests& wave);
 // it is left that they can afford to do no work until it has come.
 bool worth_a_crawl(const Situation& now, const Guests& wave);
 
-// How long these guests would stand still if they were handed over now without a loan.
-Duration stop_time(const Situation& now, const Guests& guests);
+// How long these guests would stand still if they were handed over now without a loan, and the
+// rest of their copy went at this rate.
+Duration stop_time(const Situation& now, const Guests& guests, double pages_per_s);
 
 }  // namespace caravan::policy

@@ -252,7 +252,8 @@ Guests WavePlanner::next_to_stop(const Situation& now) const {
 }
 
 bool WavePlanner::can_stop(const Situation& now) const {
-  return stop_time(now, next_to_stop(now)) < longest_stop(now.max_stall);
+  return stop_time(now, next_to_stop(now), ladder_.rate_in_a_stop(now)) <
+         longest_stop(now.max_stall);
 }
 
 PageSources WavePlanner::next_pages(const Situation& now, size_t room) {
@@ -278,7 +279,7 @@ Status WavePlanner::check_stop(const Situation& now, std::string_view why_not_le
   if (commit_each_)
     guests = {
         std::ranges::max(guests, {}, [&](GuestIndex guest) { return now.guests[guest].pages; })};
-  const Duration stop = stop_time(now, guests);
+  const Duration stop = stop_time(now, guests, now.link.pages_per_s);
   if (stop < longest_stop(now.max_stall)) return ok();
   return error(Code::kFailedPrecondition, "{}, and {}{}", why_not_lent, advice_on_stop(now, stop),
                commit_each_ ? "" : ", or use --commit each");
@@ -286,7 +287,7 @@ Status WavePlanner::check_stop(const Situation& now, std::string_view why_not_le
 
 std::string WavePlanner::obstacle(const Situation& now) const {
   if (!now.may_hand_over) return "answers come too late for a handover";
-  const Duration stop = stop_time(now, next_to_stop(now));
+  const Duration stop = stop_time(now, next_to_stop(now), ladder_.rate_in_a_stop(now));
   return fmt::format("the VMs write {} a second; pause the busiest, or allow more --bandwidth{}",
                      format_frames(static_cast<uint64_t>(writes_of(now, now.guests.all()))),
                      can_stop(now) ? " or --max-stall" : "; " + advice_on_stop(now, stop));

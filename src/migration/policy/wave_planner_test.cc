@@ -468,6 +468,36 @@ TEST(WavePlanner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
   EXPECT_EQ(plan(planner, now), guests({0}));
 }
 
+TEST(WavePlanner, ExpectsAStopToRelieveAStarvedHostButNotASlowLink) {
+  const struct {
+    const char* what;
+    Duration between_reviews;
+    uint32_t backlog;
+    Duration stuck_for;
+    bool stops;
+  } kCases[] = {
+      {"a starved host", 50ms, 3500, 31s, true},
+      {"a link that has fallen", kTickInterval, 3500, 31s, false},
+      {"too much for its best rate", 50ms, 35'000, 31s, false},
+      {"before the last step", 50ms, 3500, 11s, false},
+  };
+  for (const auto& [what, between_reviews, backlog, stuck_for, stops] : kCases) {
+    Situation now = situation({writing(1800, backlog)});
+    WavePlanner planner = planner_for(Options::AUTO);
+    planner.review(now);
+    now.link = {200};
+    now.stuck_for = stuck_for;
+    for (int review = 0; review < 100; ++review) {
+      now.watched += between_reviews;
+      planner.review(now);
+    }
+    now.watched += 2s;  // Any host may stand still once.
+    planner.review(now);
+    EXPECT_EQ(planner.lends(now), !stops) << what;
+    EXPECT_EQ(planner.due(now), stops ? guests({0}) : Guests{}) << what;
+  }
+}
+
 TEST(WavePlanner, GivesLoansUpToClientsOnceTheAuditHasProvedQuickEnoughForAStop) {
   Situation now = situation({{.pages = 9'000'000}});
   now.footprint = 9'000'000;

@@ -113,6 +113,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [slow-hosts.md](slow-hosts.md) | Three ways in which the planner took something else for a slow link, and 4,000 guests |
 | [four-thousand.md](four-thousand.md) | Where 4,000 guests spend their time, and the default on mixed hosts |
 | [turns-at-the-lock.md](turns-at-the-lock.md) | Three changes for crowds that shortened no drain, and what keeps 1,000 and 4,000 guests from their goals |
+| [starved-drains.md](starved-drains.md) | Why drains fail on a machine that is starved of processors, and a stop as the last resort |
 | [streams.md](streams.md) | Streams without the host's lock |
 | [streams-without-locks.md](streams-without-locks.md) | Pins and first landings without a lock, huge pages in runs, and why streams own no blocks |
 | [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |

@@ -44,6 +44,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### A drain ends that should go on
 
 1. **A destination whose free frames are scattered can refuse a QEMU guest that fits,** for want of mappings, since `transfer/layout.h` needs whole free blocks ([frames-as-requests.md](frames-as-requests.md#what-is-still-to-do)). The test is `test_a_destination_whose_free_frames_are_scattered_takes_a_guest_that_fits`.
+1. **A VM that gets no processor for a lease during its commit ends the drain,** as a frozen one does, and runs on at the source. Its round is not tried again ([starved-drains.md](starved-drains.md#what-stands-in-the-way)). It has no test of its own.
 1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and loses time before it goes on to another. Only a trial start would tell.
 1. **120 migrations at once lose links on a busy machine.** Most links come back, but 2 of the 120 aborted in a run at a load of 135, and their VMs ran on. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
 1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link

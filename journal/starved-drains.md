@@ -15,15 +15,14 @@ The four ran on one to three cores of a machine with a load of 200 to 700. In a 
 | It committed and was verified, after 22 to 137 s. | 11 | 3 |
 | The benchmark gave up on a call to an agent or to the registry. | 1 | 6 |
 | "Stood still for a whole lease, while its commit waited." | 0 | 3 |
+| The destination did not confirm a round in time, in a drain that had lost its link several times. | 1 | 0 |
 | It was refused, since a handshake on the data port took too long. | 2, which shared one core | 0 |
 | It came no nearer to its end. | 0 | 0 |
-
-One more run of `storm`, which lost its link again and again, was ended after eight minutes.
 
 ## What was changed
 
 **The benchmark waits for its hosts.** It asked them as an operator does, who is told after 1.5 s that a host does not answer. `heavy` failed so at rest, before any drain, as its 40 guests began to run.
-Each call that may be made twice is now repeated for up to 30 s. The making of templates and guests is not, and five of the seven failures in that row came there or earlier, on a machine that was stopped far more than the suite's.
+Each call that may be made twice is now repeated for up to 30 s. The making of templates and guests is not, and four of the seven failures in that row came there or earlier, all in the second series.
 
 **A starved host tries a stop before it gives up.** A stop was reckoned at the present rate. But on such a host that rate is low because of the guests, their clients and their failing loans, and a stop ends all three.
 If a migration has been stuck for 30 s and its source misses half of its ticks, a stop is now reckoned at the best rate that the migration has seen. The protocol still ends one that takes too long.

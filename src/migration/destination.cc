@@ -422,17 +422,18 @@ void Destination::carry_out(Resume resume) {
 }
 
 void Destination::carry_out(Destroy destroy) {
+  borrower_->note_departure(destroy.guest);  // First, or this would pass for an earlier death.
   obey(destroy);
   note_given_up(destroy.guest);
 }
 
 void Destination::carry_out(Quarantine quarantine) {
+  borrower_->note_departure(quarantine.guest);
   obey(quarantine);
   note_given_up(quarantine.guest);
 }
 
 void Destination::note_given_up(GuestIndex guest) {
-  borrower_->note_departure(guest);
   let_go(guest);
   stopping_.insert(guest);
 }

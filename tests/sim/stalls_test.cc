@@ -33,6 +33,24 @@ class Stall : public Stage {
                 testing::AllOf(testing::Gt(400), testing::Lt(1000)));
   }
 
+  // The freeze is too short to count by itself, and the agent wakes to the end of the loan before
+  // it sees the death.
+  void cancel_while_a_death_goes_unseen() {
+    world.scheduler.sleep(50ms);
+    ++destination.agent().process().freezes;
+    destination.agent().deaf_to_guests = true;
+    world.kill(copy(vms[0], destination));
+    ASSERT_TRUE(cancel(*move).ok());
+    world.scheduler.sleep(150ms);
+    ASSERT_TRUE(copy(vms[0], source).is(Standing::kLent));
+    world.scheduler.thaw(destination.agent().process());
+    EXPECT_TRUE(live_on(source, vms, 50ms));
+    destination.agent().deaf_to_guests = false;
+    etcd_cuts(destination) = 0;
+    EXPECT_EQ(finish(), Migration::ABORTED);
+    EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Ge(150), testing::Lt(300)));
+  }
+
   const Names vms = make_guests(1, 0.5);
 };
 
@@ -180,6 +198,23 @@ TEST_F(Stall, AndThoughTheGuestDiesDuringTheFreeze) {
   world.scheduler.thaw(destination.agent().process());
   EXPECT_EQ(finish(), Migration::ABORTED);
   EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(400), testing::Lt(1000)));
+}
+
+TEST_F(Stall, BeginsAtADeathThatIsUnseenAsTheGuestIsReturned) {
+  held = bulk_frames;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  cancel_while_a_death_goes_unseen();
+}
+
+TEST_F(Stall, AndAsAGuestWithLeaveIsEnded) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  cancel_while_a_death_goes_unseen();
 }
 
 TEST_F(Stall, EndsAtHomeThoughTheDestinationsAgentStaysFrozen) {

@@ -478,7 +478,9 @@ void Borrower::note_residence(GuestIndex guest) {
   if (guests_[guest].loan != 0) kept_[guest] = guests_[guest].loan;
 }
 
+// Its process may have been killed long before this agent is told of the exit.
 void Borrower::note_departure(GuestIndex guest) {
+  if (!group_[guest]->runnable()) note_death(guest);
   note_stop(guest);
   guests_[guest].waits.end_unanswered();
 }

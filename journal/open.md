@@ -7,7 +7,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### Something can be lost, or an old disk is believed
 
-1. **A shutdown does not save a VM whose commit no member settles,** so it is lost if both its hosts go down ([saves.md](saves.md#what-a-failed-move-has-left)). The test is `test_a_shutdown_saves_a_vm_whose_commit_no_member_settles`.
+1. **A shutdown keeps only the disk of a VM with a disk that is in quarantine, or whose commit no member settles** ([saves.md](saves.md#what-a-failed-move-has-left)). No flushed write is lost, but its memory is. It has no test.
 1. **Damage under a running member shows for up to five minutes, and a lone member cannot detect it** ([bug-member-with-a-flipped-bit.md](bug-member-with-a-flipped-bit.md)). The test is `test_a_lone_member_does_not_answer_from_a_damaged_database`.
 1. **Without the registry, two hosts that no remembered peer links never compare their VMs,** so a second copy runs on ([bug-second-copy-without-etcd.md](bug-second-copy-without-etcd.md)). The test is `test_a_second_copy_stops_though_no_peer_links_its_host_to_the_first`.
 1. **Members that all start with empty disks are a new fleet until a host calls,** since nothing that runs knows better: `KnownDefect.MembersWithEmptyDisksAwaitAHostThatMissedTheRollCall`. Old disks answer reads until then, though no host is called empty ([bug-members-answer-from-old-disks.md](bug-members-answer-from-old-disks.md)).
@@ -68,7 +68,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 Seeds take other paths with every change. The seeds named here no longer fail, which does not show that their causes have gone. None showed a lost copy.
 
-- On a branch of 004da969 that shifts the simulator's turns, seed 2721, alone of 9,000, reported a stall of 12 ms where a guest had stood for 52. That guest's process was killed on both hosts after its commit had won, and it was taken back. The cause was not traced, and it has no scripted test.
 - At 469a55b7, seed 1000 with `--random-planner` found a guest that took no step for 5.02 s more than its pace asks. It had been free to run for 0.31 s between two loans, a little less than its steps are apart, and was then stopped for 4.8 s. So the judge may have been at fault. It has no scripted test.
 - At b284c63, five seeds of a million failed. In 300020378 the judge took a true word for false. In 300781858 a guest without a loan stayed stopped for over 5 s on a source that had neither a link nor etcd, and that seemed to be rightly in doubt.
   In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice. An independent check traced all five, and found no bug of the system left among them.

@@ -80,8 +80,7 @@ a power cut in the middle of a drain leaves. And a takeover that waited for the 
 
 - Such copies have a file of their own, written after the host's VMs. It may stay for days, and would otherwise keep the whole save on the disk.
 - A copy in a file is never taken back by itself, even if its destination has refused it, since the file may be from an old disk (P13).
-- **A copy whose commit no member settles is still not saved.** To put it in quarantine from outside was tried, and saved both copies. But the loan goes on over the link, and the
-  source crashed as it applied a checkpoint to the guest that the file had replaced. The protocol itself must first end the loan and give the copy up, as it does at a cancel.
+- [A copy whose commit no member settles](bug-shutdown-in-a-commit.md) is put in quarantine by the protocol, and is then saved like any other.
 - A check found that such a file could be revived twice, and take its VM back in time unasked. A second revival now needs `--force`, as a second resume does.
 - Copies that are revived one by one no longer share anything but their template.
 - Damage to a file's pages shows only at the load, when the revival is on record already.

@@ -10,7 +10,6 @@ from harness import FAILED, Writers, apply_herd, wait_until
 from harness.daemon import PATIENCE_S
 from test_amnesia import drain_until_leave, restore, start_agents
 from test_fates import reboot
-from test_known_defects import known_defect, promise
 from test_saves import files, shut_down
 from test_second_copies import drain_until, give_up_on_b, wait_for_quarantine
 
@@ -110,36 +109,81 @@ def test_of_two_saved_copies_either_will_do(cluster, chosen, other):
     assert cluster.placement() == {(chosen, "running")}
 
 
-def lose_the_registry_in_a_commit(cluster, a, b):
-    has_won = b.stop_at("confirming", also=[a])
+def lose_the_registry_at(point, cluster, a, b):
+    """Both agents are left frozen."""
+    reached = b.stop_at(point, also=[a])
     with cluster.cli.daemon(cluster.directory / "drain", "drain", "a", "--to", "b"):
-        has_won()
+        reached()
     cluster.etcd.kill()
 
 
-def test_a_takeover_that_waits_for_the_registry_does_not_cost_the_other_vms(cluster, hosts, vm):
+def shut_down_together(*hosts):
+    for host in hosts:
+        host.ended_on_purpose = True
+        os.kill(host.pid, signal.SIGPWR)
+        host.thaw()
+    for host in hosts:
+        wait_until(lambda: not host.running(), f"{host.name}'s agent to end", 3 * PATIENCE_S)
+        host.kill()
+
+
+@pytest.mark.parametrize(
+    "point, saved, chosen",
+    [
+        ("proposing", "ab", "b"),
+        ("confirming", "a", "a"),
+        pytest.param("proposing", "a", "a", marks=pytest.mark.thorough),
+        pytest.param("proposing", "b", "b", marks=pytest.mark.thorough),
+        pytest.param("confirming", "b", "b", marks=pytest.mark.thorough),
+        pytest.param("confirming", "ab", "a", marks=pytest.mark.thorough),
+        pytest.param("confirmed", "ab", "a", marks=pytest.mark.thorough),
+    ],
+)
+def test_a_shutdown_saves_a_vm_whose_commit_no_member_settles(
+    cluster, hosts, vm, point, saved, chosen
+):
+    """A host that is not `saved` loses its power."""
+    with Writers(cluster, [vm]) as writers:
+        pass
+    lose_the_registry_at(point, cluster, *hosts)
+    for host in hosts:
+        if host.name not in saved:
+            host.kill()
+    shut_down_together(*(cluster.hosts[name] for name in saved))
+    assert {host.name for host in hosts if files(host)} == set(saved)
+
+    cluster.etcd.start()
+    for host in hosts:
+        host.start()
+    for name in saved:
+        wait_for_quarantine(cluster.hosts[name], vm)
+    cluster.cli("vm", "revive", vm, "--host", chosen)
+    assert cluster.placement() == {(chosen, "running")}
+    writers.assert_nothing_lost()
+
+
+def test_a_source_takes_back_what_a_destination_has_saved_beside_its_own_vms(cluster, hosts, vm):
     a, b = hosts
     cluster.cli("template", "create", "other", "--host", "b", "--size", "1MiB")
     cluster.cli("vm", "create", "own", "--host", "b", "--template", "other")
-    lose_the_registry_in_a_commit(cluster, a, b)
-    b.thaw()
-    os.kill(b.pid, signal.SIGPWR)
-    b.wait_for_log("the agent stops once etcd has settled the commit")
-    b.wait_for_log("1 VMs are saved")
-    b.kill()
+    lose_the_registry_at("confirming", cluster, a, b)
+    a.thaw()
+    shut_down_together(b)
+    assert len(files(b)) == 2
     cluster.etcd.start()
-    a.thaw()
     b.start()
-    wait_until(lambda: cluster.vms()["own"]["state"] == "running", "the VM to resume")
+    both = {("a", "running"), ("b", "running")}
+    wait_until(lambda: cluster.placement() == both, "each VM to run at its home")
+    wait_until(lambda: not files(b), "a's word to free the copy")
 
 
-@known_defect("a save takes no copy that its migration still has")
-def test_a_shutdown_saves_a_vm_whose_commit_no_member_settles(cluster, hosts, vm):
+def test_a_destination_takes_over_what_a_source_has_saved(cluster, hosts, vm):
     a, b = hosts
-    lose_the_registry_in_a_commit(cluster, a, b)
-    b.kill()
-    a.thaw()
-    a.ended_on_purpose = True
-    os.kill(a.pid, signal.SIGPWR)
-    wait_until(lambda: not a.running(), "the agent to end", 3 * PATIENCE_S)
-    promise(files(a), "the VM is lost")
+    lose_the_registry_at("confirming", cluster, a, b)
+    b.thaw()
+    shut_down_together(a)
+    assert len(files(a)) == 1
+    cluster.etcd.start()
+    wait_until(lambda: cluster.placement() == {("b", "running")}, "b to take the VM over")
+    a.start()
+    wait_until(lambda: not files(a), "b's word to free the copy")

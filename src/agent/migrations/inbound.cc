@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "agent/disks/arriving_disks.h"
-#include "agent/migrations/settlement.h"
 #include "agent/vms/quarantine.h"
 #include "base/json/json.h"
 #include "migration/codec.h"
@@ -287,8 +286,21 @@ void Inbound::conclude(const std::string& reason, std::set<std::string> rounds) 
 void Inbound::settle(const MigrationEntry& entry) {
   Locked locked(host_.lock);
   Settlement<protocol::DestinationProtocol> settlement(host_, entry);
+  settlement_ = &settlement;
   locked.unlock();
   while (settlement.advance()) record_kept();
+  locked.lock();
+  settlement_ = nullptr;
+  const auto* const over =
+      std::get_if<protocol::destination_commit::Over>(&settlement.rules().state().commit);
+  const bool unsettled = over != nullptr && over->end.verdict == protocol::Conclusion::kUnconfirmed;
+  locked.unlock();
+  if (unsettled) settle(entry);  // Without its copies, as the next agent would.
+}
+
+void Inbound::tell(const protocol::Event& event) {
+  if (destination_) destination_->tell(event);
+  if (settlement_ != nullptr) settlement_->tell(event);
 }
 
 // One copy in quarantine keeps the record open, and says nothing of the other VMs.

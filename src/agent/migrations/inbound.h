@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/migrations/driver.h"
+#include "agent/migrations/settlement.h"
 #include "base/mutex.h"
 #include "migration/destination.h"
 
@@ -44,6 +45,7 @@ class Inbound {
   bool gives_word() const REQUIRES(host_lock) {
     return destination_ && !destination_->moved().empty();
   }
+  void tell(const protocol::Event& event) REQUIRES(host_lock);  // Whichever runs its protocol.
   // As far as this end knows. Empty for a dry run, which has no record. Thread-safe.
   std::optional<api::Migration> status() const;
   // From when it takes no more links, if it took the offer and has aborted. Thread-safe.
@@ -76,6 +78,8 @@ class Inbound {
   Driver driver_;
   std::vector<std::string> kept_on_record_;  // Only the running thread uses it.
   std::optional<Destination> destination_ GUARDED_BY(host_lock);
+  // While it settles copies that no Destination has.
+  Settlement<protocol::DestinationProtocol>* settlement_ GUARDED_BY(host_lock) = nullptr;
 
   mutable Mutex mutex_;  // Taken after the host's lock.
   std::optional<api::Migration> status_ GUARDED_BY(mutex_);

@@ -354,6 +354,19 @@ void Migrations::finish_takeovers() {
   } while (!none_waits());
 }
 
+void Migrations::leave_unsettled(const std::string& id, const std::string& reason) {
+  MutexLock lock(mutex_);
+  const auto from_here = outbound_;
+  const auto to_here = inbound_;
+  lock.unlock();
+  for (const auto& [each, outbound] : from_here) {
+    if (migration_of(each) == id) outbound->tell(protocol::GoingDown{reason});
+  }
+  for (const auto& inbound : to_here) {
+    if (inbound->id() == id) inbound->tell(protocol::GoingDown{reason});
+  }
+}
+
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
   {
     const MutexLock lock(mutex_);

@@ -62,6 +62,9 @@ class Migrations {
   // have been written, and then no other agent can run them, so this has no limit. Keep the lock
   // from then on, or another commit may win.
   void finish_takeovers() REQUIRES(host_lock);
+  // For a host that is going down. The migration, or any of its rounds, waits no longer for etcd,
+  // and puts the copies that have leave in quarantine.
+  void leave_unsettled(const std::string& id, const std::string& reason) REQUIRES(host_lock);
 
  private:
   std::optional<Inbound::Ending> ending_of(const wire::Hello& hello) const;

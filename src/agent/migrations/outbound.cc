@@ -376,8 +376,12 @@ void Outbound::cancel(const std::string& reason) {
 void Outbound::stop_waiting() {
   cancelled_ = true;
   const Locked locked(host_.lock);
-  if (source_) source_->tell(protocol::Cancelled{});
-  if (settlement_) settlement_->tell(protocol::Cancelled{});
+  tell(protocol::Cancelled{});
+}
+
+void Outbound::tell(const protocol::Event& event) {
+  if (source_) source_->tell(event);
+  if (settlement_) settlement_->tell(event);
 }
 
 Result<api::Migration> Outbound::steer(const std::function<void(Source&)>& change) {

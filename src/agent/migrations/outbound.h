@@ -45,6 +45,7 @@ class Outbound {
   void cancel(const std::string& reason);
   // Quarantines the copies that are kept only until a silent destination gives its word.
   void stop_waiting();
+  void tell(const protocol::Event& event) REQUIRES(host_lock);  // Whichever runs its protocol.
   // Lets an operator change its course, and returns its status after that. It fails once the
   // migration has ended.
   Result<api::Migration> steer(const std::function<void(Source&)>& change);

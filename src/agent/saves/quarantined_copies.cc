@@ -9,7 +9,9 @@ bool is_stranded(const Vm& vm) {
   if (!vm.is<Lent, Ahead, InDoubt, Quarantined>() || !vm.alive() || vm.disk() != nullptr)
     return false;
   const bool comes_home = vm.is<Lent>() && vm.metadata().before_leave;
-  return is_quarantined(vm) || (vm.idle() && vm.observer == nullptr && !comes_home);
+  const bool unattended =
+      vm.observer == nullptr && (vm.idle() || vm.activity == Activity::kMigrating);
+  return is_quarantined(vm) || (unattended && !comes_home);
 }
 
 saved::Roster::Quarantine quarantine_of(const Vm& vm) {

@@ -213,13 +213,13 @@ Migration save_vms(Saves& saves, const SaveOrder& order, const SaveProgress& pro
 
 // VMs that are saved apart no longer share frames but their templates', so those of a migration
 // that has just been cancelled get a moment to come home first.
-void save_all_that_can_be(Saves& saves) {
+void save_all_that_can_be(Saves& saves, const std::function<void()>& hurry) {
   Host& host = saves.site().host;
   const Locked locked(host.lock);
   const Saves::Hold hold(saves);
   saves.keep_saved(std::nullopt);
   const auto is_being_saved = [](const Vm& vm) { return vm.activity == Activity::kSaving; };
-  for (const Duration patience : {3s, 30s}) {
+  const auto save_within = [&](Duration patience) REQUIRES(host_lock) {
     host.lock.wait_until(
         [&]() REQUIRES(host_lock) { return host.hypervisor.select(is_busy).empty(); }, patience);
     save_most(saves, /*in_quarantine=*/false);
@@ -228,7 +228,10 @@ void save_all_that_can_be(Saves& saves) {
     host.lock.wait_until(  // For a drain's.
         [&]() REQUIRES(host_lock) { return host.hypervisor.select(is_being_saved).empty(); },
         Duration::max());
-  }
+  };
+  save_within(3s);
+  hurry();
+  save_within(30s);
 }
 
 void name_what_is_unsaved(Saves& saves) {

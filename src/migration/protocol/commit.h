@@ -24,6 +24,9 @@
 // The source also *reclaims* a guest that is on the list, if the destination has told it that its
 // copy died first. It does so once the list is final, and notes it in etcd for the reports' sake.
 //
+// A host that is going down cannot wait for all that. It puts its copies in quarantine and says
+// nothing of the outcome, so the other host goes on as if this one's agent had died.
+//
 // One rule says who may end a copy. Once `commit` has won, a host ends a whole copy only on the
 // other host's word (word.h) that it has that guest alive. A list is not a word, and nor is
 // silence.

@@ -59,6 +59,31 @@ TEST(DestinationCommit, WhenEtcdHasForgottenIt) {
   }));
 }
 
+TEST(SourceCommit, WhenItsHostGoesDown) {
+  using namespace source_commit;
+  const std::string lets_go = "Over(Ended(unconfirmed)), Send(Failing([])), "
+                              "!Unvouched(0), !Unvouched(1), !Ended(unconfirmed)";
+  EXPECT_EQ("", failures<State>({
+      {Open{}, GoingDown{}, ""},
+      {InDoubt{kBothKept, kBoth}, GoingDown{}, lets_go},
+      {Deciding{kBothKept, kBoth, Outcome::kAbort}, GoingDown{}, lets_go},
+      {Unconfirmed{kBothKept, kBoth}, GoingDown{}, lets_go},
+      {Settling{kBothKept, kBoth, {kA}}, GoingDown{}, lets_go},
+  }));
+}
+
+TEST(DestinationCommit, WhenItsHostGoesDown) {
+  using namespace destination_commit;
+  const std::string lets_go = "Over(Ended(unconfirmed)), Send(Failing([])), "
+                              "!Unvouched(0), !Unvouched(1), !Ended(unconfirmed)";
+  EXPECT_EQ("", failures<State>({
+      {Open{}, GoingDown{}, ""},
+      {Proposing{kBothKept, kBoth}, GoingDown{}, lets_go},
+      {Listing{kBothKept, kBoth}, GoingDown{}, lets_go},
+      {Withdrawing{kBothKept, kBoth}, GoingDown{}, lets_go},
+  }));
+}
+
 TEST(SourceCommit, Deciding) {
   using namespace source_commit;
   const InDoubt in_doubt{kBothKept, kBoth};

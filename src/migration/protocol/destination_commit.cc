@@ -185,6 +185,11 @@ Next on(const HasLeave auto& state, Forgotten, Reaction& reaction) {
   return Over{end({Conclusion::kAborted, kForgotten}, reaction)};
 }
 
+// Its `commit` or its list may be in etcd, or on the way there.
+Next on(const HasLeave auto& state, const GoingDown& down, Reaction& reaction) {
+  return Over{leave_unsettled(state.round, state.progress, down.reason, reaction)};
+}
+
 Next on(const Open&, Forgotten, Reaction& reaction) {
   reaction.raise(GiveUp{kForgotten});
   return kStay;

@@ -45,7 +45,7 @@ struct Round {
   uint16_t attempt = 0;  // How often the whole group's leave has been retracted before.
 };
 
-// It is unconfirmed if an operator has ended the wait for the destination's word.
+// It is unconfirmed if this end has stopped waiting to learn whose the guests are.
 enum class Conclusion { kAborted, kRefused, kFits, kCommitted, kUnconfirmed };
 
 // clang-format off
@@ -110,6 +110,8 @@ struct Forgotten {};                       // In place of any answer: etcd has l
 struct Tick { Duration lease{}; };         // On the destination, with the lease that the path needs.
 struct GiveUp { std::string reason; Conclusion verdict = Conclusion::kAborted; };
 struct Cancelled {};                       // An operator will wait no longer for the peer.
+// The host will wait no longer for etcd either, and can save only the copies that are let go.
+struct GoingDown { std::string reason; };
 // It was reset, or else it fell silent. The verdict is for when no other link comes.
 struct LinkLost { std::string reason; bool reset = false; Conclusion verdict = Conclusion::kAborted; Instant heard_at{}; };
 struct DialFailed { std::string reason; };  // For another cause than silence.
@@ -165,8 +167,8 @@ struct Ended { Conclusion verdict; std::string reason; };  // No more guests wil
 using Event = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort,
     Reachable, Recorded, Decided, Listed, Withdrawn, TakenBack, Vouched, Forgotten,
-    Tick, GiveUp, Cancelled, LinkLost, Reconnected, Proven, StallLimit, Remaining, Excused,
-    ProbeWanted, Offered, Admitted, Built, Freed,
+    Tick, GiveUp, Cancelled, GoingDown, LinkLost, Reconnected, Proven, StallLimit, Remaining,
+    Excused, ProbeWanted, Offered, Admitted, Built, Freed,
     Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited, Died,
     DialFailed, Silent, Answered, Held, PeerRegistry, Stalled,
     Enrolled, Unenrolled, LoanEnded, RegistryAway, Called, Stranded, Moved, Deleted, Unvouched,

@@ -142,7 +142,9 @@ Guests guests_held(const SourceProtocol& source, Look look) {
 
 std::optional<Abort> last_word_of(const DestinationProtocol& destination) {
   const auto* const over = std::get_if<destination_commit::Over>(&destination.state().commit);
-  if (over == nullptr || over->end.verdict == Conclusion::kCommitted) return std::nullopt;
+  if (over == nullptr || over->end.verdict == Conclusion::kCommitted ||
+      over->end.verdict == Conclusion::kUnconfirmed)
+    return std::nullopt;
   const std::optional<Settled>& last = destination.state().word.last;
   return Abort{over->end.reason, last ? std::optional(last->round.number) : std::nullopt,
                /*repeated=*/true, destination.state().word.dead};

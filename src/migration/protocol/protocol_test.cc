@@ -39,6 +39,12 @@ TEST(Protocol, ALongLeaseCountsUntilTheDestinationHoldsTheNewest) {
   EXPECT_EQ(source.state().facts.lease_end, at(10430ms + kLeaseSlack));
 }
 
+TEST(Protocol, ADestinationThatGoesDownWithLeaveSaysNoLastWord) {
+  DestinationProtocol destination = recover_destination(kTerms, {kA}, /*attempt=*/0);
+  EXPECT_EQ(step(destination, GoingDown{}, 10s), "[Send(Failing([])) Quarantine(0)]");
+  EXPECT_FALSE(last_word_of(destination));
+}
+
 TEST(Protocol, NoGrantIsBelievedBeyondTheLongestLease) {
   DestinationProtocol destination(kTerms);
   step(destination, Grant{at(1h)}, 10s);

@@ -318,12 +318,12 @@ Next on(const S& state, const Cancelled&, Reaction& reaction) {
   return next;
 }
 
-// Nothing can say any more whose the guests with leave are. A last word would have the destination
-// end its copies, which may be the only ones.
-Next on(GaveLeave auto state, Forgotten, Reaction& reaction) {
-  reaction.send(Failing{kForgotten});
-  let_go<Unvouched>(state.round.guests, state.progress, reaction);
-  return Over{end({Conclusion::kUnconfirmed, kForgotten}, reaction)};
+Next on(const GaveLeave auto& state, Forgotten, Reaction& reaction) {
+  return Over{leave_unsettled(state.round, state.progress, kForgotten, reaction)};
+}
+
+Next on(const GaveLeave auto& state, const GoingDown& down, Reaction& reaction) {
+  return Over{leave_unsettled(state.round, state.progress, down.reason, reaction)};
 }
 
 Next on(const In<Open, Recording, Abandoning> auto&, Forgotten, Reaction& reaction) {

@@ -11,3 +11,14 @@ A dead VM's wait is left open, so the source was never told more than the later 
 **Test.** `Stall.AndThoughTheGuestDiesDuringTheFreeze` reported 101 ms without the fix, for a stop of at least 400. `Waits.*` holds the rule to both sides. The seed passes.
 
 **Cost.** It changes only a number in the destination's news, which the source uses for nothing but the report. It needs this release on the destination.
+
+## A shorter freeze hid the death again
+
+**How it showed.** Seed 2721 at f729567a reported 12 ms, where the judge had seen 52 and the guest had stood for 180. Its process was killed on the destination, which then stood still for 175 ms, while the source took the guest back.
+
+**Cause.** A standstill counts only from 200 ms, and the lease had not lapsed. The agent woke to the source's word, and ended the guest before it was told of the exit. So it said that the wait had only just begun.
+
+**Fix.** As a guest departs, the destination asks whether its process has been killed, and if so counts from its last sign of life. It asks before it ends the guest itself.
+To ask on every tick would cost system calls for each guest. To count every standstill would blame the migration for a busy agent, and would still miss a slow exit.
+
+**Tests.** `Stall.BeginsAtADeathThatIsUnseenAsTheGuestIsReturned` and `Stall.AndAsAGuestWithLeaveIsEnded`.

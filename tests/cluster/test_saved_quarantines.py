@@ -136,7 +136,6 @@ def shut_down_together(*hosts):
         pytest.param("proposing", "b", "b", marks=pytest.mark.thorough),
         pytest.param("confirming", "b", "b", marks=pytest.mark.thorough),
         pytest.param("confirming", "ab", "a", marks=pytest.mark.thorough),
-        pytest.param("confirmed", "ab", "a", marks=pytest.mark.thorough),
     ],
 )
 def test_a_shutdown_saves_a_vm_whose_commit_no_member_settles(
@@ -160,6 +159,27 @@ def test_a_shutdown_saves_a_vm_whose_commit_no_member_settles(
     cluster.cli("vm", "revive", vm, "--host", chosen)
     assert cluster.placement() == {(chosen, "running")}
     writers.assert_nothing_lost()
+
+
+@pytest.mark.thorough
+def test_so_does_that_of_an_agent_that_has_taken_the_commit_up(cluster, hosts, vm):
+    a, b = hosts
+    lose_the_registry_at("confirming", cluster, a, b)
+    a.kill()
+    b.kill_agent()
+    cluster.etcd.start()
+    reached = b.stop_at("confirming")
+    b.begin_start()
+    reached()
+    cluster.etcd.kill()
+    shut_down_together(b)
+
+    cluster.etcd.start()
+    for host in hosts:
+        host.start()
+    wait_for_quarantine(b, vm)
+    cluster.cli("vm", "revive", vm, "--host", "b")
+    assert cluster.placement() == {("b", "running")}
 
 
 def test_a_source_takes_back_what_a_destination_has_saved_beside_its_own_vms(cluster, hosts, vm):

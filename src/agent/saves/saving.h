@@ -29,7 +29,8 @@ api::Migration save_vms(Saves& saves, const SaveOrder& order, const SaveProgress
 // The host is going down, and what is not saved is lost. So this saves as many VMs as it can, and
 // waits for those that are busy. Once it has saved the others, it calls `hurry`, with the lock. It
 // saves stranded copies too. No save resumes afterwards.
-void save_all_that_can_be(Saves& saves, const std::function<void()>& hurry = [] {});
+void save_all_that_can_be(
+    Saves& saves, const std::function<void()>& hurry = [] {});
 void name_what_is_unsaved(Saves& saves);  // In the log and the events.
 
 }  // namespace caravan

@@ -79,8 +79,8 @@ void let_go(const Guests& guests, Progress& progress, Reaction& reaction) {
   progress.kept = without(progress.kept, guests);
 }
 
-// This end will not learn whose the guests with leave are, so its copies go into quarantine. It says
-// no last word, since the peer would take that for the outcome.
+// This end will not learn whose the guests with leave are, so its copies go into quarantine. It
+// says no last word, since the peer would take that for the outcome.
 inline Ended leave_unsettled(const Round& round, Progress progress, const std::string& reason,
                              Reaction& reaction) {
   reaction.send(Failing{reason});

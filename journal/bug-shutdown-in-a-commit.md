@@ -14,11 +14,14 @@ With `--commit each`, the source's VMs that had never left stayed busy, and were
 
 The event comes after the host's other VMs are saved, so the registry has had that time too.
 
-**Tests.** That test, with each host alone and both, before the commit, before the list and after it. Two more let the other host stay up: it runs the VM once the registry is back, and its word frees the saved copy.
-`WhenItsHostGoesDown` has the rules.
+**Tests.** That test, with each host alone and both, before the commit and before the list, and another for a destination whose agent has restarted. Two more let the other host stay up: it runs the VM once the registry is back, and its word frees the saved copy.
+These nine cases passed 20 times each, at a load of 100 to 480. `WhenItsHostGoesDown` has the rules.
+
+A tenth case, at the fault point `confirmed`, was a wrong guess. The destination has the registry's answer by then, so the move commits and the VM is saved as its own.
 
 `test_a_takeover_that_waits_for_the_registry_does_not_cost_the_other_vms` expected the agent to wait on, and killed it. `test_a_source_takes_back_what_a_destination_has_saved_beside_its_own_vms` replaces it, and asks for the fate of both VMs. Nobody else has checked that yet.
 
 **Cost.** If both hosts go down, the VM needs `vm revive`. So it does if the destination's list is in the registry, even though the source stays up. Before, that destination would have taken it over if its power had lasted.
 
 **Left.** A copy with a disk is not saved in quarantine, so a migration that has only such copies waits as before. The simulator and the exhaustive exploration do not send the new event.
+No test has `--commit each`, a source whose agent has restarted, or a list whose answer is lost, so what is said of those comes from reading.

@@ -21,4 +21,5 @@ A dead VM's wait is left open, so the source was never told more than the later 
 **Fix.** As a guest departs, the destination asks whether its process has been killed, and if so counts from its last sign of life. It asks before it ends the guest itself.
 To ask on every tick would cost system calls for each guest. To count every standstill would blame the migration for a busy agent, and would still miss a slow exit.
 
-**Tests.** `Stall.BeginsAtADeathThatIsUnseenAsTheGuestIsReturned` and `Stall.AndAsAGuestWithLeaveIsEnded`.
+**Tests.** `Stall.BeginsAtADeathThatIsUnseenAsTheGuestIsReturned` and `Stall.AndAsAGuestWithLeaveIsEnded` reported 0.4 ms without the fix, for a stop of 150. With it, 6,000 seeds and all 778 scripted tests pass.
+The seed itself takes that path only at f729567a, and was not run again there.

@@ -75,3 +75,32 @@ Two new tests had a race, which was found by reading. A damaged save was put rig
 And the VMs of a rebalance grew between their creation and their pause, so on a slow machine the last would not have fitted.
 
 Two new exceptions, to P4 and P13, were cases in which a protocol can do better. They are [open bugs](open.md) now.
+
+## The tests of real guests, and of a replaced runner
+
+An AI model that had not written them read these changes between 004da969 and d3b5dc6d. It did not run the tests of real guests.
+
+| test | verdict |
+| --- | --- |
+| `test_a_script_uses_the_console_before_and_after_a_move` | A little looser. It waits for the event that it used to expect at once. No guide says how soon an event is listed. |
+| `test_a_vm_whose_state_folder_is_not_mounted_is_not_called_lost` | Stricter. It was expected to fail, and now asks for the exact state, the note and the refusal of a deletion. It no longer waits for the guest to boot. |
+| `test_a_lent_guest_outlives_its_process_on_the_source` | Stricter. The keeper's case was expected to fail. Its kill of both at once is a test of its own now, which asks for answers where it asked only that the VM not be `lost`. |
+| `test_a_lent_guests_writes_are_on_its_sources_disk` | As strict, with one more case. |
+| `test_no_power_cut_during_a_move_loses_a_flushed_write` | As strict. It draws the same dice and strikes the same hosts, which have a larger disk and more memory. |
+| The test of PostgreSQL | It is new. Like the last, it only prints how its moves ended, so it would pass if none of them committed. |
+| `test_a_runner_that_was_replaced_starts_no_hook` | As strict, and it no longer rests on luck. With the whole last look of `clear_for_hook` taken out, it failed 6 times of 6. |
+
+With only that look's checks of the hold, of awaited hosts and of who is in charge taken out, that last test passed 3 times of 3. A cancel notes an interrupted host's hook as forgotten, and the look's fourth check then stops the runner.
+The old test cancelled in the same way, so by reading it did not hold the runner to those three either. A test in which another runner takes the roll over might.
+
+## The shared reproductions at d3b5dc6d
+
+248 cases ran once each, at a load of 100 to 480, and 246 hold. A case can hold because its fault missed, and none was traced.
+
+| case | result |
+| --- | --- |
+| `memory-in-gaps-returns-slowly` | `BROKEN`, at 355 to 438 MiB/s. It is a [known defect](open.md#an-agent-or-a-host-is-burdened). |
+| `viewer_runs_a_command_as_the_operator` | `ERROR`: the member closed the case's own TLS connection. VIEWER |
+| `long-revocation-list-ruins-the-authoritys-folder` | It holds, in 277 s. A first run was cut off by this check's own limit of 240 s. |
+
+The retired cases were left out. So were those of `stress`, the four that build the package, and the three that build an earlier commit.

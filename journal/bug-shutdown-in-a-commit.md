@@ -19,7 +19,7 @@ These nine cases passed 20 times each, at a load of 100 to 480. `WhenItsHostGoes
 
 A tenth case, at the fault point `confirmed`, was a wrong guess. The destination has the registry's answer by then, so the move commits and the VM is saved as its own.
 
-`test_a_takeover_that_waits_for_the_registry_does_not_cost_the_other_vms` expected the agent to wait on, and killed it. `test_a_source_takes_back_what_a_destination_has_saved_beside_its_own_vms` replaces it, and asks for the fate of both VMs. Nobody else has checked that yet.
+`test_a_takeover_that_waits_for_the_registry_does_not_cost_the_other_vms` expected the agent to wait on, and killed it. `test_a_source_takes_back_what_a_destination_has_saved_beside_its_own_vms` replaces it, and asks for the fate of both VMs. A second reader found it [as strict](restaged-tests.md).
 
 **Cost.** If both hosts go down, the VM needs `vm revive`. So it does if the destination's list is in the registry, even though the source stays up. Before, that destination would have taken it over if its power had lasted.
 

@@ -100,7 +100,7 @@ The old test cancelled in the same way, so by reading it did not hold the runner
 | case | result |
 | --- | --- |
 | `memory-in-gaps-returns-slowly` | `BROKEN`, at 355 to 438 MiB/s. It is a [known defect](open.md#an-agent-or-a-host-is-burdened). |
-| `viewer_runs_a_command_as_the_operator` | `ERROR`: the member closed the case's own TLS connection. VIEWER |
+| `viewer_runs_a_command_as_the_operator` | `ERROR`: the case's own TLS connection to the member was closed. That happened again when it ran alone, so the case has no verdict. |
 | `long-revocation-list-ruins-the-authoritys-folder` | It holds, in 277 s. A first run was cut off by this check's own limit of 240 s. |
 
 The retired cases were left out. So were those of `stress`, the four that build the package, and the three that build an earlier commit.

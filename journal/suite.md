@@ -157,3 +157,17 @@ Three tests failed in one whole run of 004da969, having passed before.
 | `Bench.FailsWhenTheDrainDoesNotEndAsExpected`, under the thread sanitizer | The member died in 8 of 120 runs of that benchmark. The sanitizer could not see that gRPC's queue orders the start of an operation before its event, and reported a race between the two. Any test with a member could have failed so. | `tests/tsan/runtime.cc` shows it that order, tag by tag. Nothing is suppressed, and 120 runs of 120 then passed. |
 | `CrowdingTest`, under the same | The fixture was its own server, and began to be destroyed while that ran. | The server stops first. |
 | `test_a_viewer_sees_everything_but_memory_and_changes_nothing` | It compared two readings of `host list`. A host notes its link's rate up to 5 s after a migration, which is the likely difference; the log was cut. | The viewer's reading is compared with two equal ones around it. It passed 20 times of 20 under the address sanitizer. |
+
+## A machine that loses half of its time
+
+Seven cluster tests failed in one whole run of d3b5dc6d, an hour after the same tree had passed on the same machine. That stage took 2,192 s where it had taken 1,000, and the kernel counted much stolen time: 13 of the machine's 126 processor hours since its start.
+Four of the seven were benchmarks of `test_programs.py`. Those are neighbours in the order, so up to 16 ran at once, each with as many as 100 busy guests.
+
+| option | verdict |
+| --- | --- |
+| Go back from 16 workers to 10 | Chosen. Releases 0.1.0 and 0.2.0 passed with 8 and 10. |
+| Pin each worker to cores of its own | Not built. A benchmark would have three cores however idle the rest were, and pinning does not return stolen time. |
+| Start a test only while a quarter of the processors' time is idle | Chosen, in `pacing.py`. Stolen time counts as busy. A worker waits for five minutes at most in all, so a machine that others keep busy still finishes. |
+| Run the benchmarks last, four at a time | Chosen. They no longer starve each other, or a test that keeps a short lease. |
+
+No limit, seed or workload changed by these, and the gain of each by itself was not measured.

@@ -13,7 +13,7 @@ pytest.register_assert_rewrite("harness")
 from faults.network import Namespace, why_unavailable  # noqa: E402
 from harness import MODES, Cluster, Fleet, apply_herd, fetch, free_address, wait_until  # noqa: E402
 
-pytest_plugins = ["faults.tally"]
+pytest_plugins = ["faults.tally", "pacing"]
 
 FAILED = pytest.StashKey[bool]()
 
@@ -23,11 +23,6 @@ def pytest_configure(config):
     or all the tests and their commands together would get as much as one agent does."""
     if hasattr(config, "workerinput"):
         os.setsid()
-
-
-def pytest_collection_modifyitems(items):
-    """The fault suite has the longest tests, so it goes first, and no worker is left with one."""
-    items.sort(key=lambda item: item.path.parent.name != "faults")
 
 
 @pytest.hookimpl(hookwrapper=True)

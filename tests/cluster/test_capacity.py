@@ -240,6 +240,7 @@ def test_a_shared_frame_is_one_real_frame_and_goes_back_to_the_system(cluster, w
     cluster.assert_no_leaks()
 
 
+@pytest.mark.hungry
 @pytest.mark.xdist_group("large")  # Side by side, these would use up the machine's process ids.
 def test_a_group_of_over_a_thousand_commits(cluster, way):
     cluster.add_hosts("a", "b")

@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 from harness.daemon import Daemon, process_state, wait_until
+from pacing import idle_and_all_ticks
 
 OUTLIVES_ITS_FIRST_THREAD = """
 import ctypes, threading, time
@@ -19,3 +20,13 @@ def test_a_process_is_not_dead_until_its_last_thread_is(tmp_path):
         assert daemon.running() and process_state(daemon.pid) not in (None, "Z")
         daemon.kill()
         assert not daemon.running() and process_state(daemon.pid) == "Z"
+
+
+def test_time_that_the_hypervisor_took_is_no_room_for_another_test():
+    stat = """cpu  99 99 99 99 99 99 99 99 0 0
+cpu0 1 0 1 10 2 0 0 36 0 0
+cpu1 9 9 9 9 9 9 9 9 0 0
+cpu10 20 0 5 5 0 0 0 20 7 0
+intr 5 5
+"""
+    assert idle_and_all_ticks(stat, {0, 10}) == (17, 100)

@@ -68,6 +68,7 @@ LARGE = ("collected", "counters", "crowd", "dense", "herd", "packed", "sandboxes
 USUAL = [path for path in sorted(SCENARIOS.glob("*.toml")) if path.stem not in LARGE]
 
 
+@pytest.mark.hungry
 @pytest.mark.parametrize("name", ["counters", "dense", "touching"])
 @pytest.mark.parametrize("compress", ["off", "auto"])
 def test_a_large_scenario_commits_at_a_small_scale(name, compress, tmp_path):
@@ -78,12 +79,14 @@ def test_a_large_scenario_commits_at_a_small_scale(name, compress, tmp_path):
     assert_as_expected(result, path, sent_whole=compress == "off")
 
 
+@pytest.mark.hungry
 def test_guests_that_differ_little_from_their_template_move_in_a_part_of_their_bytes():
     result = Cli()("bench", SCENARIOS / "collected.toml", "--scale", "1/256")
     assert result["verified"] and result["problems"] == [] and result["state"] == "committed"
     assert result["wire_bytes"] < result["footprint_bytes"] * 0.75
 
 
+@pytest.mark.hungry
 @pytest.mark.parametrize("scenario", USUAL, ids=lambda path: path.stem)
 def test_each_scenario_ends_as_it_expects(scenario, way, tmp_path):
     """A small scale shrinks the room to spare, but not the rate of growth. So a group that must
@@ -101,6 +104,7 @@ def test_each_scenario_ends_as_it_expects(scenario, way, tmp_path):
         assert_as_expected(Cli()("bench", path, "--scale", scale, *way), path)
 
 
+@pytest.mark.hungry
 def test_an_ordinary_users_bench_is_paced_in_process_with_a_fresh_seed(ordinary):
     cli, folder = ordinary
     scenario = folder / "scenarios/lumenfield.toml"

@@ -6,6 +6,7 @@
 
 Three rounds of the drain were planned. The command that ran them kept only the last lines of its output, and a time limit ended a stock drain with a traceback, so two rounds were lost.
 We do not know whether that drain hung or was only late. The limit also ended the other cases before their last rounds.
+In a second benchmark, stock's case with four at once gave no result within 100 s in any of three tries. We have not found whether QEMU or our script hangs.
 
 ## The wait when the destination dies
 
@@ -25,7 +26,15 @@ So the faults have gone, but we have seen no gain in the wait.
 ## The drain
 
 Its 110 MiB need 0.97 s of the link, and it took 2.19 s. By their rule, the [turns](lending-real-guests.md#turns) of twenty guests last at least 0.7 s, however many processors the destination has.
-That is our guess for most of the rest, and has not been measured.
+So 3e01bfa6 lets more guests warm up at once. Each row is three runs, taken in turn on the quiet machine of 32 cores. The test of KVM ran beside the first of each.
+
+| guests that warm up at once | s | MiB sent | MiB on the destination | a client's longest wait, median and worst, ms |
+| --- | --- | --- | --- | --- |
+| 3 | 2.11, 2.19, 2.23 | 98–101 | 939–954 | 219–236, 256–272 |
+| 8 | 1.66, 1.67, 1.72 | 89–99 | 927–937 | 197–228, 259–276 |
+
+With eight the drain takes 0.23 to 0.24 of stock's one run, which meets the goal, and no client waits longer. The limit is still three, since eight would crowd a small host.
+It should follow the destination's processors, perhaps as a quarter of them, and the source does not know those yet.
 
 ## A guest whose agent is down
 
@@ -47,7 +56,10 @@ After each recovery and at the end, every confirmed row was there, the balances 
 
 ## KVM
 
-**No move has passed under KVM since the port.** We ran `tests/kvm/run` and its test from the parent of 51e53c37 twice, at a load of 100 to 250. The first time, a template was made and copied,
+On the quiet machine, a move, a loan that commits and a loan whose destination is killed passed under KVM inside the emulator, in 151 s. That was one run, with the product's own limits.
+The loans have 2 Mbit/s and no longer 8, since one had once ended before the test could hurry it.
+
+Two runs at a load of 100 to 250 failed. The first time, a template was made and copied,
 but the new VM's shell did not answer within the keeper's 20 s. To tell slowness from a hang, the second had a keeper that waits for 300 s. The VM then started and stored 24 MiB.
 Its move aborted, since the destination's QEMU did not start within 10 s; the trial of QEMU before that had taken 25 s. We left both limits as they are.
 
@@ -57,7 +69,8 @@ CI's 30 cases of real guests took 493 s of one worker, templates included, at a 
 
 ## What is still to do
 
-- Repeat `bench/qemu` on a quiet machine. It takes 105 s a round.
-- Run the test of KVM on a quiet machine.
+- Find why stock's case of `bench/qemu` hangs with four at once, and repeat stock's rows.
+- Let the limit on turns follow the destination's processors.
+- Shorten the wait when the destination dies, and find why pgbench is slower at rest. We suspect that stock's memory has huge pages.
 - A destination whose free frames are scattered still refuses a large guest ([open.md](open.md)).
 - A deadline's plan counts no disks, since the census has no figure for them.

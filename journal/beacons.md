@@ -35,3 +35,21 @@ One busy machine cannot hold 10,000 hosts that restart together, so these go to 
 2. Do 1,000 drains at once all commit, and what do a member's death, dead hosts and a site that is cut off cost at their peak?
 3. How many drains does a far roll keep under way, and can one member alone answer the whole fleet?
 4. With 600 real agents, how far are a wave and a roll from their least time, and does any write get lost under those faults?
+
+[bench/fleet.md](../bench/fleet.md) has the answers. No member's socket dropped a beacon in any case, with `net.core.rmem_max` at 4 MiB. Debian's default of 208 KiB was not tried.
+With all 9,900 hosts on one member, the thread that hears them took 3% of a core. No run was made without beacons, so what they cost the hosts and the network is not known.
+
+## What went wrong
+
+- The first name was *pulse*, which a loan already has for a class. Only the simulator includes both headers, so the programs linked without a word.
+- Hollow hosts crashed when they were asked whether they were empty, and had since hosts got disks. No test runs them.
+- The first look at the lone member blamed one thread that `top` showed at 100%. A profile had no sample of it. The work is spread over gRPC's four pollers and the calls' threads.
+
+## What stands in the way
+
+1. **The dead were given up after 5.2 to 9.5 s.** The likely cause is `excuse`: a call that a host sent before it died counts as a sign of life when it leaves the queue, up to 4 s later. A host with beacons needs no such excuse. That was read in the code, and not tried.
+2. **A member that is alone and short of processors is never caught up with.** Hosts send their heartbeats at the same rate however late the answers are. Why the member then gave up even the hosts that kept dialling was not traced.
+   A crowded member could ask hosts whose beacons it hears to beat more slowly. There is no test of this, since it takes thousands of hosts.
+3. **A restart of all agents still takes about 40 s,** for 13 calls each, with the members' machines computing for 60 to 65% of the time. Only fewer calls will shorten it.
+4. **A turn of a roll waits between its steps,** for 6 s near the runner and 28 s in the far roll. How much of that is the runner's step, and how much round trips, was not separated.
+5. One drain of 2,000 was refused because its destination closed the connection, and was not tried again. Its machine was starved, and the cause was not traced.

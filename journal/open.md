@@ -57,8 +57,8 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### An agent or a host is burdened
 
-1. **At 10,000 hosts, one member that works alone is overloaded, and the others may not get through to it to finish their start.** They now keep a place in its queue of connections, which has not been tried at that size
-   ([overload.md](overload.md#what-went-wrong)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
+1. **At 10,000 hosts, a member that works alone and is short of processors gives up the whole fleet.** One that has its 8 cores copes. And a dead host in a returning crowd is believed for up to 9.5 s, and not 5
+   ([beacons.md](beacons.md#what-stands-in-the-way)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
 1. **One client without a pipeline gets 2,100 requests a second from a lent VM, where the goal is 5,000,** and `counters` takes 1.06 times its floor, where the goal is 1.05 ([loan-windows.md](loan-windows.md), [more-bases.md](more-bases.md)). Only their benchmarks show them.
 1. **The loans of 4,000 VMs with busy clients fail, so they stand still for over a second,** and the source then holds its lock for up to a second ([four-thousand.md](four-thousand.md)). Only a quiet machine shows it, with `bench/run sandboxes-x4`.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
@@ -104,7 +104,7 @@ These are leads from reading 0.1.0. Nobody has reproduced them, or checked them 
 
 These were noted while the registry was built. They have no tests, and were not checked again.
 
-- A host that dies together with the member that hears it is given up after 8 to 10 s, and not 5.
+- Where UDP is blocked, a host that dies together with the member that hears it is given up after 8 to 10 s, and not 5.
 - Operators' transactions carry no generation. A host's certificate that is unused in a generation can begin one recovery.
 - A host can reserve the free ports of any address that it registers as its own, and can fill etcd in some hours.
 - Nothing stops a bare etcd that somebody starts on a member's folder after the upgrade, and any certificate can write through it.
@@ -112,7 +112,7 @@ These were noted while the registry was built. They have no tests, and were not 
 - A host that misses a `template pick` lists its old bytes as held until it next uses the name.
 - A host's call of over 2 MiB is refused with a reason that is not the cause. No agent has been seen to send one.
 - Frames that checkpoints bring home lie outside their VM's extent, so a VM that returns from a loan needs more page tables.
-- `template prune --force` reads every VM from etcd, and `migration list` every claim. A drain makes about 14 serial round trips to the registry, where the goal is 8.
+- `template prune --force` reads every VM from etcd, and `migration list` every claim. A drain makes 13 serial round trips to the registry, where the goal is 6.
 
 ## Limits
 

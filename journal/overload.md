@@ -48,7 +48,7 @@ every step saw more changes than one write may have, so the roll could not end.
 A machine that others keep busy cannot say whether 10,000 hosts now start, restart and outlast a standstill with none given up, whether 1,000 drains at once all commit, or how many drains a far roll keeps under way.
 Three members, an operator and twenty machines of 500 hollow hosts answer that. With a thousand hosts to a machine, the last wave measured the test bed.
 
-[bench/fleet.md](../bench/fleet.md) has the answers, and the tables of a wave and a roll. The queues, the waiting and the withdrawals were measured only together.
+bench/fleet.md at 004da969 has the answers, and the tables of a wave and a roll. The queues, the waiting and the withdrawals were measured only together.
 That run's test bed also differed from the last: it had half as many hosts to a machine, five times as many first starts at a time, and woke a wave's hosts beforehand.
 
 | | before | after |

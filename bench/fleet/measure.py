@@ -123,7 +123,7 @@ def busy_roll(parallel: int, seconds: int, bandwidth: str) -> dict[str, object]:
     drains = [
         each for each in caravan("migration", "list") if each["started_unix_ms"] > began * 1e3
     ]
-    spans = [(each["started_unix_ms"] / 1000 - began, each["seconds"] or 0) for each in drains]
+    spans = [(d["started_unix_ms"] / 1000 - began, d.get("seconds") or 0) for d in drains]
     return {
         "hosts": Counter(host["step"] for host in cancelled.get("hosts", [])),
         "drains": Counter(drain["state"] for drain in drains),
@@ -145,7 +145,8 @@ def roll(parallel, bandwidth, hook):
     )
     listing_s, migrations = _timed("migration", "list")
     drains = [each for each in migrations if each["started_unix_ms"] >= done["started_unix_ms"]]
-    committed = [drain for drain in drains if drain["state"] == "committed"]
+    # One whose source has died has no figures.
+    committed = [each for each in drains if each["state"] == "committed" and "seconds" in each]
     return {
         "state": done["state"],
         "hosts": Counter(host["step"] for host in done["hosts"]),

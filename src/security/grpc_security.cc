@@ -143,6 +143,8 @@ grpc::ChannelArguments arguments_for(Duration ping_interval, Duration ping_timeo
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxApiMessageBytes);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // gRPC's filter for retries aborts the process if a peer ends a call without a status.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   // So that a new channel does not inherit the back-off of an old one.
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, in_ms(100ms));

@@ -19,6 +19,8 @@ void accept_all(const Fd& listener, const std::stop_token& stop,
     if (!wait_for(listener.get(), POLLIN, chores ? chores() : 1h)) continue;
     if (Fd connection = accept_from(listener)) {
       serve(std::move(connection));
+    } else if (errno == EINVAL) {
+      return;  // Another thread that shares the listener has been stopped.
     } else if (errno != EAGAIN && errno != ECONNABORTED && !stop.stop_requested()) {
       const Status failure = os_error("cannot accept a connection");
       if (Clock::now() >= warn_at) {

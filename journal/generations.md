@@ -25,6 +25,14 @@ Nor is a silent host awaited that joined less than one Sync before all members l
 A VM that moves there makes its source remember the host, so only VMs that were made on it in that time are concerned. To hold those back until a neighbour remembers the host was rejected on paper:
 the first host of a fleet has none, a neighbour that is down would keep a new host from making VMs, and one that is silent too closes nothing.
 
+### A memo that lies
+
+The registry believed the names in any memo, so the simulator's liar could now and then have a made-up host awaited. A memo's names now count for nothing if its stamp is forged.
+The members can tell that only if their data is from before the loss, and they have never changed their key. Otherwise they believe it: to await a host too many costs one `--give-up`, and one too few can run a VM twice.
+
+A host with a true stamp can still add a name. To sign each name would not end that. Members that have lost their disks and their key can check no signature, the memos of 0.2.0 have none, and a liar can claim either case.
+An inventory can name a made-up peer too, and a host can keep a recovery going by mere silence.
+
 ## Finding a loss that nobody announced
 
 The old agent compared revisions. That misses an old disk whose revision has caught up, and a liar could claim any revision, each time dropping every open migration.

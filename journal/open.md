@@ -24,7 +24,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **After a restore, a lying host that was once offered a VM can have the true copy put in quarantine.** So it can on a host that lacks the registry. It says the same as a host that got the VM by a forced revival: `test_nor_can_it_stop_a_vm_whose_uid_it_knows_after_a_restore`. A signed permit that travels with the VM might mend it, and has not been tried.
 1. **Without the registry, a revocation in an old copy of the folder misses a key that a fast clock has dated after it.** It exits with 1. Its repeat with the registry covers the key, but `certs publish` does not: `RevocationsTest.KnownDefectNorDoesOneWithoutIt`.
-1. **A host that lies as it rejoins can have a made-up host awaited,** since the registry believes the neighbours in its memo. `etcd recovery --give-up` ends that: `KnownDefect.AHostThatLiesAsItRejoinsHasNoMadeUpHostAwaited`.
+1. **A host that lies as it rejoins can have a made-up host awaited,** since the registry believes the neighbours in its memo unless it can tell that the stamp is forged ([generations.md](generations.md#a-memo-that-lies)). `etcd recovery --give-up` ends that: `KnownDefect.AHostThatLiesAsItRejoinsHasNoMadeUpHostAwaited`.
 
 ### An order acts late, or against what was said
 

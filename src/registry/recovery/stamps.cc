@@ -40,11 +40,8 @@ std::string signature_of(const Stamp& stamp, const std::string& secret) {
   return {signature.begin(), signature.begin() + kSignatureBytes};
 }
 
-// Whether the stamp proves that the registry once knew more than it does `now`. Its revision may
-// have caught up again, but not within the same run.
-Result<bool> proves_loss(Store& store, const Stamp& stamp, const Snapshot& now) {
-  const records::Run run = run_in(now);
-  const auto has_signed = [&](const std::string& secret) {
+bool is_signed(const Stamp& stamp, const records::Run& run) {
+  return std::ranges::any_of(run.secrets(), [&](const std::string& secret) {
     const std::string signature = signature_of(stamp, secret);
     const size_t end = std::min(stamp.signature().size(), kSecretsKept * kSignatureBytes);
     for (size_t at = 0; at + kSignatureBytes <= end; at += kSignatureBytes) {
@@ -52,8 +49,23 @@ Result<bool> proves_loss(Store& store, const Stamp& stamp, const Snapshot& now) 
         return true;
     }
     return false;
-  };
-  if (std::ranges::none_of(run.secrets(), has_signed)) return false;
+  });
+}
+
+// A stamp that fails the check may still be true, unless the data is from before the loss and the
+// members have only ever had one key.
+bool is_forged(const Stamp& stamp, const Snapshot& now) {
+  const records::Run run = run_in(now);
+  const Generation::Cause cause = generation_in(now).cause();
+  return (cause == Generation::RESTORED || cause == Generation::ROLLED_BACK) &&
+         run.secrets_size() == 1 && !is_signed(stamp, run);
+}
+
+// Whether the stamp proves that the registry once knew more than it does `now`. Its revision may
+// have caught up again, but not within the same run.
+Result<bool> proves_loss(Store& store, const Stamp& stamp, const Snapshot& now) {
+  const records::Run run = run_in(now);
+  if (!is_signed(stamp, run)) return false;
   const Generation current = generation_in(now);
   // The upgrade begins a fleet's first generation, so any other one is later than its data.
   if (stamp.generation() != current.id()) {
@@ -103,7 +115,7 @@ Status meet(Store& store, const std::string& host, const records::Memo& memo, co
   ASSIGN_OR_RETURN(const bool registered, has_registered(store, host, now));
   if (remembers && !registered && !hearing.given_up) {
     std::vector<std::string> names(memo.neighbours().begin(), memo.neighbours().end());
-    names.resize(std::min(names.size(), 2 * kNeighbours));
+    names.resize(is_forged(memo.stamp(), now) ? 0 : std::min(names.size(), 2 * kNeighbours));
     std::erase_if(names, [](const auto& name) { return !check_name("host", name).ok(); });
     // Once a recovery is over, a host that the registry has known was heard, or has been deleted.
     std::vector<KeyRange> ranges;
@@ -220,6 +232,9 @@ Status open_generation(Store& store, const MemberStart& start) {
     for (const std::string& secret : last.secrets()) {
       if (secret != start.secret && run.secrets_size() < kSecretsKept) run.add_secrets(secret);
     }
+    // A snapshot of 0.1.0 does not say which key the members have had since. This stands for it.
+    if (last.id() == 0 && now.has(keys::restored()))
+      run.add_secrets(start.secret + std::to_string(start.random));
     const KeyRange key = KeyRange::only(keys::run());
     const Transaction change{.conditions = {Condition::not_written_since(key, now.revision)},
                              .writes = {{key.begin, run.SerializeAsString()},

@@ -265,6 +265,39 @@ TEST_F(Stamps, AHostThatLiesOrWasAwayBeginsNothing) {
   EXPECT_THAT(recovery().awaited, IsEmpty());
 }
 
+TEST_F(Stamps, AMemoWithAForgedStampHasOnlyItsOwnHostAwaited) {
+  records::Memo memo = a_.membership().memo();
+  memo.add_neighbours("made-up");
+  memo.mutable_stamp()->set_revision(memo.stamp().revision() + 1);
+  restore(save());
+  rejoin_as("a", memo);
+  rejoin_as("unknown", memo);
+  EXPECT_THAT(recovery().awaited, ElementsAre("a", "b", "c", "unknown"));
+}
+
+TEST_F(Stamps, AMemoCountsIfItsStampMayBeOfAKeyThatTheMembersHaveLost) {
+  const Snapshot with_first_key = save();
+  Snapshot of_first_release = with_first_key;
+  std::erase_if(of_first_release.entries, [](const auto& each) {
+    return each.first.starts_with(keys::generation()) || each.first == keys::run();
+  });
+  of_first_release.entries[keys::restored()];
+  start("d");
+  speak("d");
+  for (const char* const later : {"second", "third"}) {
+    secret_ = later;
+    restart_member();
+    sync_all();
+  }
+  const records::Memo memo = a_.membership().memo();
+  secret_ = "fourth";
+  for (const Snapshot& saved : {Snapshot(), with_first_key, of_first_release}) {
+    restore(saved);
+    rejoin_as("a", memo);
+    EXPECT_THAT(recovery().awaited, ElementsAre("a", "b", "c", "d"));
+  }
+}
+
 TEST_F(Stamps, AHookMayRunWhereAHostSaysSoOrHasLostItsMemo) {
   const Snapshot saved = save();
   a_.membership().note_hook("r-1", true);

@@ -111,9 +111,11 @@ def test_of_two_saved_copies_either_will_do(cluster, chosen, other):
 
 def lose_the_registry_at(point, cluster, a, b):
     """Both agents are left frozen."""
+    a.stop_at("reclaiming")  # Or it would take the VM back if `b` were slow to get there.
     reached = b.stop_at(point, also=[a])
     with cluster.cli.daemon(cluster.directory / "drain", "drain", "a", "--to", "b"):
         reached()
+    (a.directory / "reclaiming").unlink(missing_ok=True)
     cluster.etcd.kill()
 
 
@@ -130,8 +132,9 @@ def shut_down_together(*hosts):
 @pytest.mark.parametrize(
     "point, saved, chosen",
     [
-        ("proposing", "ab", "b"),
         ("confirming", "a", "a"),
+        ("confirming", "ab", "b"),
+        pytest.param("proposing", "ab", "b", marks=pytest.mark.thorough),
         pytest.param("proposing", "a", "a", marks=pytest.mark.thorough),
         pytest.param("proposing", "b", "b", marks=pytest.mark.thorough),
         pytest.param("confirming", "b", "b", marks=pytest.mark.thorough),

@@ -9,6 +9,7 @@
 #include "base/threads.h"
 #include "base/units.h"
 #include "control/client/agent_client.h"
+#include "control/client/unsettled.h"
 #include "registry/records/validation.h"
 #include "registry/store/doubt.h"
 #include "security/grpc_security.h"
@@ -141,6 +142,23 @@ Status AgentClient::work(const Call& call, Duration limit, Effect effect) const 
   if (effect == Effect::kChange) RETURN_IF_ERROR(connect());
   limit = std::min(limit, most_);
   return conclude(send(call, limit), limit, effect);
+}
+
+Status AgentClient::start(const Call& call, const std::string& id, bool dry_run,
+                          Duration limit) const {
+  RETURN_IF_ERROR(check_same_api(host_, version_));
+  RETURN_IF_ERROR(connect());
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + limit);
+  if (direct_) context.AddMetadata(kDirectCall, "1");
+  const grpc::Status status = call(context);
+  if (status.ok()) return ok();
+  if (!is_silence(status) || dry_run) return explain(status);
+  const std::string what = id.empty() ? "" : ", " + id;
+  return unsettled(host_, fmt::format("{0} fell silent as it was asked to start a migration{1}, "
+                                      "and may have done so; see `caravan migration list --host "
+                                      "{0}`",
+                                      host_, what));
 }
 
 Status AgentClient::stream(const StreamCall& call, Duration limit, Effect effect,

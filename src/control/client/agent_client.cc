@@ -4,42 +4,14 @@
 #include <utility>
 
 #include "base/ids.h"
-#include "base/release.h"
-#include "base/threads.h"
-#include "base/units.h"
-#include "control/client/unsettled.h"
+#include "control/client/agent_messages.h"
 #include "plan/drain_plan.h"
 #include "proto/drain.grpc.pb.h"
 #include "registry/records/deletion.h"
-#include "registry/records/validation.h"
 #include "registry/store/doubt.h"
-#include "security/grpc_security.h"
-#include "security/order_numbers.h"
-#include "security/signs.h"
 
 namespace caravan {
 namespace {
-
-// What a call is taken to go through, where only the agent knows. A walk reads the page tables of a
-// large host, and the making of VMs or templates writes or fetches their memory.
-constexpr uint64_t kWalkBytes = 2 * kGiB;
-constexpr uint64_t kMakingBytes = 32 * kGiB;
-// Each piece of an upload that has gone out is a sign of progress, even on a narrow link.
-constexpr size_t kPieceBytes = 64 * kKiB;
-
-// A host's words reach the operator's terminal directly, as well as through etcd. An enum's value
-// that we lack is let through, since the agent may be newer than we are.
-template <typename Reply>
-Reply sanitized(Reply reply) {
-  sanitize(reply).IgnoreError();
-  return reply;
-}
-
-api::Name to_request(const std::string& name) {
-  api::Name request;
-  request.set_name(name);
-  return request;
-}
 
 api::Names to_request(const AgentClient::Names& names) {
   api::Names request;
@@ -61,12 +33,6 @@ api::VmOrder to_order(const AgentClient::Uids& vms) {
     if (uid != 0) (*order.mutable_uids())[name] = uid;
   }
   return order;
-}
-
-Result<AgentClient::Made> to_made(const Result<api::VmList>& list) {
-  if (!list.ok()) return list.status();
-  return AgentClient::Made{{list->vms().begin(), list->vms().end()},
-                           {list->uids().begin(), list->uids().end()}};
 }
 
 Result<AgentClient::Vms> to_vms(const Result<api::VmList>& list) {
@@ -94,34 +60,6 @@ Duration allowance_to_check(const auto& templates) {
   return allowance_for(2 * bytes);  // A wrong file is written again.
 }
 
-// Stops quietly when the agent hangs up, because the call's status will say why.
-auto data_to(const AgentClient::Sink& sink) {
-  return [&sink](const api::Chunk& chunk) { return sink(chunk.data()); };
-}
-
-Status upload(const disk::ChunkSource& chunks, grpc::ClientWriter<api::TemplatePiece>& to,
-              Watchdog& watchdog) {
-  while (true) {
-    ASSIGN_OR_RETURN(const disk::Chunk chunk, chunks());
-    api::TemplatePiece piece;
-    piece.mutable_disk()->set_offset(chunk.offset);
-    piece.mutable_disk()->set_data(chunk.data);
-    if (!watchdog.await([&] { return to.Write(piece); }) || chunk.data.empty()) return ok();
-  }
-}
-
-Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to,
-              Watchdog& watchdog) {
-  for (api::TemplatePiece piece;;) {
-    ASSIGN_OR_RETURN(const std::string data, pages());
-    if (data.empty()) return ok();
-    for (size_t done = 0; done < data.size(); done += kPieceBytes) {
-      piece.mutable_data()->assign(data, done, kPieceBytes);
-      if (!watchdog.await([&] { return to.Write(piece); })) return ok();
-    }
-  }
-}
-
 }  // namespace
 
 template <typename Request, typename Reply>
@@ -146,21 +84,6 @@ Result<Reply> AgentClient::work(Method<Request, Reply> method, const Request& re
   return sanitized(std::move(reply));
 }
 
-template <typename Chunk, typename Take>
-Status AgentClient::download(Download<Chunk> method, const std::string& name, Duration limit,
-                             const Take& take) const {
-  Status taken;
-  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
-    const auto reader = (*stub_.*method)(&context, to_request(name));
-    for (Chunk chunk; taken.ok() && watchdog.await([&] { return reader->Read(&chunk); });)
-      taken = take(chunk);
-    if (!taken.ok()) context.TryCancel();
-    return watchdog.await([&] { return reader->Finish(); });
-  };
-  const Status sent = stream(call, limit);
-  return taken.ok() ? sent : taken;
-}
-
 Result<api::Host> AgentClient::get_host() const { return ask(&Stub::GetHost, {}); }
 
 Result<AgentClient::Vms> AgentClient::list_vms(const Names& names) const {
@@ -169,21 +92,6 @@ Result<AgentClient::Vms> AgentClient::list_vms(const Names& names) const {
 
 Result<api::VmList> AgentClient::find_copy(const std::string& vm) const {
   return ask(&Stub::ListVms, to_request(Names{vm}));
-}
-
-Status AgentClient::sample_migration(
-    const std::string& id, const std::function<bool(const api::Migration&)>& on_status) const {
-  bool heard = false;
-  const Status ending = ask([&](grpc::ClientContext& context) {
-    const auto reader = stub_->WatchMigration(&context, to_request(id));
-    bool wanted = true;
-    for (api::Migration status; wanted && reader->Read(&status); heard = true) {
-      wanted = on_status(sanitized(status));
-    }
-    if (!wanted) context.TryCancel();
-    return reader->Finish();
-  });
-  return heard ? ok() : ending;
 }
 
 Result<api::Host> AgentClient::await_host() const { return work(&Stub::GetHost, {}); }
@@ -212,54 +120,6 @@ Status AgentClient::expect_restart(bool expected) const {
   return ask(&Stub::ExpectRestart, request).status();
 }
 
-Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,
-                                                   const PageSource& pages, uint64_t id,
-                                                   const disk::ChunkSource& disk) const {
-  api::Template reply;
-  Status read;
-  AgentClient carrier = *this;  // Only the call's own channel tells whether it has broken.
-  if (pages) carrier.channel_ = channel_for_upload(security_, host_, address_);
-  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
-    Stub stub(carrier.channel_);
-    const auto writer = stub.CreateTemplate(&context, &reply);
-    api::TemplatePiece first;
-    *first.mutable_header() = header;
-    first.set_id(id);
-    const bool begun = writer->Write(first);
-    if (begun && disk) read = upload(disk, *writer, watchdog);
-    if (begun && pages && read.ok()) read = upload(pages, *writer, watchdog);
-    if (!read.ok()) context.TryCancel();
-    return watchdog.await([&] {
-      writer->WritesDone();
-      return writer->Finish();
-    });
-  };
-  const Status sent = carrier.stream(
-      call,
-      allowance_for(header.pages() > 0 ? header.pages() * kPageBytes + header.disk_bytes()
-                                       : kMakingBytes),
-      Effect::kChange,
-      [&](const std::stop_token& stop) { return feel_pulse(header.name(), stop); });
-  RETURN_IF_ERROR(read);
-  RETURN_IF_ERROR(sent);
-  return sanitized(std::move(reply));
-}
-
-Result<api::Template> AgentClient::fetch_template(const api::FetchTemplateRequest& request,
-                                                  uint64_t pages,
-                                                  const std::stop_token& stop) const {
-  api::Template reply;
-  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
-    return watchdog.await([&] { return stub_->FetchTemplate(&context, request, &reply); });
-  };
-  const double half_limit = static_cast<double>(request.bandwidth_bits_per_s()) / 16;
-  const double rate =
-      half_limit > 0 ? std::min(half_limit, kSlowestLinkBytesPerS) : kSlowestLinkBytesPerS;
-  RETURN_IF_ERROR(until(stop).make(call, request.name(), allowance_for(pages * kPageBytes, rate),
-                                   Effect::kNone));
-  return sanitized(std::move(reply));
-}
-
 Status AgentClient::undo_fetch(const api::FetchTemplateRequest& request) const {
   return order(&Stub::UndoFetch, request).status();
 }
@@ -285,36 +145,6 @@ Status AgentClient::delete_template(const std::string& name, bool force, const s
   request.set_name(name);
   request.set_force(force);
   return order(&Stub::DeleteTemplate, request).status();
-}
-
-Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& request) const {
-  ASSIGN_OR_RETURN(Made made, create_with_uids(request));
-  return std::move(made.vms);
-}
-
-Result<AgentClient::Made> AgentClient::create_with_uids(
-    const api::CreateVmsRequest& request) const {
-  api::VmList reply;
-  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
-    if (request.ByteSizeLong() <= kPieceBytes)
-      return watchdog.await([&] { return stub_->CreateVms(&context, request, &reply); });
-    const std::string bytes = request.SerializeAsString();
-    Stub stub(channel_for_upload(security_, host_, address_));
-    const auto writer = stub.CreateVmsInPieces(&context, &reply);
-    api::RequestPiece piece;
-    for (size_t done = 0; !piece.last(); done += kPieceBytes) {
-      piece.set_data(bytes.substr(done, kPieceBytes));
-      piece.set_last(done + kPieceBytes >= bytes.size());
-      if (!watchdog.await([&] { return writer->Write(piece); })) break;  // Its status will say why.
-    }
-    return watchdog.await([&] {
-      writer->WritesDone();
-      return writer->Finish();
-    });
-  };
-  RETURN_IF_ERROR(
-      make(call, request.template_name(), allowance_for(kMakingBytes), Effect::kChange));
-  return to_made(sanitized(std::move(reply)));
 }
 
 Result<AgentClient::Vms> AgentClient::resume_made(const Uids& vms) const {
@@ -392,36 +222,6 @@ Status AgentClient::switch_power(const api::PowerOrder& request) const {
   return order(&Stub::SwitchPower, request, allowance_for(kMakingBytes)).status();
 }
 
-Status AgentClient::export_disk(const std::string& name,
-                                const std::function<Status(const api::DiskChunk&)>& take) const {
-  return download(&Stub::ExportDisk, name, allowance_for(kMakingBytes), take);
-}
-
-Status AgentClient::dump_vm(const std::string& name, const Sink& sink) const {
-  return download(&Stub::DumpVm, name, allowance_for(kWalkBytes), data_to(sink));
-}
-
-Status AgentClient::get_page_map(const std::string& name, const Sink& sink) const {
-  return download(&Stub::GetPageMap, name, allowance_for(kWalkBytes), data_to(sink));
-}
-
-Status AgentClient::open_console(api::ConsoleRequest request, const Typist& typist) const {
-  Result<std::optional<std::string>> keys = std::nullopt;
-  const auto call = [&](grpc::ClientContext& context, Watchdog& watchdog) {
-    const auto console = stub_->OpenConsole(&context);
-    api::ConsoleReply reply;
-    while (watchdog.await([&] { return console->Write(request) && console->Read(&reply); })) {
-      keys = typist(reply);
-      if (!keys.ok() || !*keys) break;
-      request.set_keys(**keys);
-    }
-    console->WritesDone();
-    return watchdog.await([&] { return console->Finish(); });
-  };
-  RETURN_IF_ERROR(stream(call, allowance_for(kWalkBytes)));
-  return keys.status();
-}
-
 Result<api::Census> AgentClient::survey(const Names& staying) const {
   return checked(work(&Stub::Survey, to_request(staying), allowance_for(kWalkBytes)), host_);
 }
@@ -451,23 +251,6 @@ Result<api::Drain> AgentClient::get_drain(const std::string& id) const {
     return api::Drains::NewStub(channel_)->GetDrain(&context, to_request(id), &drain);
   }));
   return sanitized(std::move(drain));
-}
-
-Status AgentClient::start(const Call& call, const std::string& id, bool dry_run,
-                          Duration limit) const {
-  RETURN_IF_ERROR(check_same_api(host_, version_));
-  RETURN_IF_ERROR(connect());
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + limit);
-  if (direct_) context.AddMetadata(kDirectCall, "1");
-  const grpc::Status status = call(context);
-  if (status.ok()) return ok();
-  if (!is_silence(status) || dry_run) return explain(status);
-  const std::string what = id.empty() ? "" : ", " + id;
-  return unsettled(host_, fmt::format("{0} fell silent as it was asked to start a migration{1}, "
-                                      "and may have done so; see `caravan migration list --host "
-                                      "{0}`",
-                                      host_, what));
 }
 
 Result<api::Migration> AgentClient::cancel_migration(const std::string& id) const {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "agent/daemon/native/memo_file.h"
@@ -21,7 +22,8 @@
 
 namespace caravan {
 
-// The gRPC face of an agent: it passes calls on, and records who changed what.
+// The gRPC face of an agent: it passes calls on, and records who changed what. service.cc has
+// how any call is served, and the calls about the host itself.
 class Service final : public api::Agent::Service {
  public:
   Service(const AgentOptions& options, EventLog& events, NoticeReader& notices, Uptime& uptime,
@@ -91,6 +93,7 @@ class Service final : public api::Agent::Service {
   grpc::Status ClaimHook(Context*, const api::HookClaim*, api::HookClaim*) override;
   grpc::Status TakeRevocations(Context*, const api::Chunk*, api::Empty*) override;
 
+  static Status check_wanted(const Context* context);
   // These drop a call that has been cancelled, or it could land on its caller's next one.
   grpc::Status serve(const Context* context, const std::function<Status()>& call) const;
   template <typename Reply, typename Call>
@@ -105,6 +108,7 @@ class Service final : public api::Agent::Service {
   // effect while it does, so that is tried again, unless `context` has been cancelled. A dry run
   // that drags on is ended, so this is for no call that a viewer may make.
   Status after_dry_runs(const Context* context, const std::function<Status()>& call) const;
+  std::shared_ptr<Outbound> dry_run_of(const Vm& vm) const REQUIRES(host_lock);
   // For a call that reads the templates' files, and so may write some again.
   template <typename Call>
   auto record_repairs(const Context* context, Call call) const;
@@ -134,5 +138,30 @@ class Service final : public api::Agent::Service {
   std::atomic<Instant> open_directly_at_ = kNever;
   Mutex recounting_;  // Taken before the host's lock.
 };
+
+template <typename Reply, typename Call>
+grpc::Status Service::serve(const Context* context, Reply* reply, Call call) const {
+  return serve(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(*reply, Result<Reply>(call()));
+    return ok();
+  });
+}
+
+template <typename... Rest>
+grpc::Status Service::serve_in_order(Context* context, const std::vector<std::string>& subjects,
+                                     Rest... rest) {
+  const grpc::Status taken = serve(context, [&] { return orders_.take(*context, subjects); });
+  return taken.ok() ? serve(context, rest...) : taken;
+}
+
+template <typename Call>
+auto Service::record_repairs(const Context* context, Call call) const {
+  std::map<std::string, uint64_t> before = templates_->repairs();
+  auto outcome = call();
+  for (const auto& [name, repairs] : templates_->repairs()) {
+    if (repairs > before[name]) record(context, {"repair-template", "template " + name}, {});
+  }
+  return outcome;
+}
 
 }  // namespace caravan

@@ -20,7 +20,7 @@ foreach(folder
     hypervisor/process/abi hypervisor/process
     hypervisor/simulated/scenario hypervisor/simulated/guest hypervisor/simulated
     hypervisor/qemu/abi hypervisor/qemu/shim hypervisor/qemu/keeper hypervisor/qemu
-    registry
+    migration/evidence registry
     plan
     migration/protocol migration/transfer migration/policy migration/transport migration
     migration/save

@@ -1,2 +1,2 @@
 caravan_library(migration FOLDERS loan
-  USES caravan::policy caravan::protocol caravan::transfer spdlog::spdlog)
+  USES caravan::evidence caravan::policy caravan::protocol caravan::transfer spdlog::spdlog)

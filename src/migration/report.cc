@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "migration/evidence/evidence.h"
 
 namespace caravan {
 namespace {
@@ -309,12 +310,13 @@ Migration Report::status() const {
 void Report::describe_guests(Migration& status) const {
   using Shown = Migration::Guest;
   const bool unconfirmed = is<Unconfirmed, Settling>(state_.commit);
+  GroupEvidence evidence(Migration::default_instance());  // Of most guests there is none.
   for (const GuestIndex guest : source_.group().indexes()) {
     const source_loan::State& loan = state_.loans[raw(guest)];
     const auto* const gone = std::get_if<Gone>(&loan);
-    if (gone != nullptr && gone->moved) status.add_committed_vms(source_.terms().name(guest));
-    if (source_.group()[guest]->metadata().quarantined)
-      status.add_quarantined_vms(source_.terms().name(guest));
+    const Evidence seen{.committed = gone != nullptr && gone->moved,
+                        .quarantined = source_.group()[guest]->metadata().quarantined};
+    if (seen.committed || seen.quarantined) evidence[source_.terms().name(guest)] = seen;
     if (lender_.audited(guest))
       status.set_pages_verified(status.pages_verified() +
                                 source_.group()[guest]->memory().memory_pages());
@@ -332,6 +334,7 @@ void Report::describe_guests(Migration& status) const {
     shown.set_private_bytes(exporter_.private_pages(guest) * kPageBytes);
     shown.set_remaining_bytes(exporter_.pages_left(guest) * kPageBytes);
   }
+  evidence.write_to(status);
   for (const GuestIndex guest : exporter_.waiting()) {
     if (!status.guests().empty() && is<Home>(state_.loans[raw(guest)]))
       status.mutable_guests(static_cast<int>(raw(guest)))->set_phase(Shown::WAITING);

@@ -1,11 +1,11 @@
 #include "plan/drain_plan.h"
 
 #include "base/testing.h"
+#include "migration/evidence/evidence.h"
 #include "plan/fate.h"
 #include "plan/leg_ids.h"
 #include "plan/testing.h"
 #include "plan/waves.h"
-#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {

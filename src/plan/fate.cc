@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "migration/evidence/evidence.h"
 #include "registry/records/entries.h"
-#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {

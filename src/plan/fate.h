@@ -1,7 +1,7 @@
 #pragma once
 
 // What has become of each VM of a drain, and what follows from that for the whole. Each leg's part
-// is judged by registry/records/evidence.h. This does no I/O.
+// is judged by migration/evidence/evidence.h. This does no I/O.
 
 #include <map>
 #include <span>

@@ -4,8 +4,8 @@
 
 #include "agent/migrations/settlement.h"
 #include "agent/vms/quarantine.h"
+#include "migration/evidence/evidence.h"
 #include "registry/records/account.h"
-#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {

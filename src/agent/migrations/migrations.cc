@@ -9,8 +9,8 @@
 #include "agent/disks/vm_disks.h"
 #include "agent/migrations/migration_options.h"
 #include "agent/vms/quarantine.h"
+#include "migration/evidence/evidence.h"
 #include "migration/policy/wave_planner.h"
-#include "registry/records/evidence.h"
 #include "registry/records/validation.h"
 
 namespace caravan {

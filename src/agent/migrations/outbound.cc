@@ -8,7 +8,7 @@
 #include "agent/host/part.h"
 #include "agent/vms/quarantine.h"
 #include "migration/custody.h"
-#include "registry/records/evidence.h"
+#include "migration/evidence/evidence.h"
 
 namespace caravan {
 namespace {

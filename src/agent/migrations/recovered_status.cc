@@ -4,8 +4,8 @@
 
 #include "agent/vms/quarantine.h"
 #include "migration/custody.h"
+#include "migration/evidence/evidence.h"
 #include "migration/report.h"
-#include "registry/records/evidence.h"
 
 namespace caravan {
 namespace {

@@ -14,7 +14,7 @@
 #include "control/client/short_ids.h"
 #include "control/client/sightings.h"
 #include "control/client/unsettled.h"
-#include "registry/records/evidence.h"
+#include "migration/evidence/evidence.h"
 #include "registry/records/keys.h"
 
 namespace caravan {

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
-#include "registry/records/evidence.h"
+#include "migration/evidence/evidence.h"
 
 namespace caravan {
 namespace {

@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/outcome.h"
+#include "migration/evidence/states.h"
 #include "proto/records.pb.h"
 #include "registry/records/account.h"
 
@@ -43,12 +44,6 @@ struct Incarnation {
   std::string host;
   uint64_t number = 0;
 };
-
-inline bool is_final(api::Migration::State state) {
-  return state == api::Migration::COMMITTED || state == api::Migration::ABORTED ||
-         state == api::Migration::REFUSED || state == api::Migration::FITS;
-}
-inline bool is_final(const api::Migration& status) { return is_final(status.state()); }
 
 struct MigrationEntry : Decision {
   bool open = false;  // Not closed yet: `record.status` is not final.

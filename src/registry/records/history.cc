@@ -7,8 +7,8 @@
 #include <set>
 
 #include "base/ids.h"
+#include "migration/evidence/evidence.h"
 #include "registry/records/access.h"
-#include "registry/records/evidence.h"
 #include "registry/records/keys.h"
 #include "registry/records/ownership.h"
 #include "registry/registry.h"

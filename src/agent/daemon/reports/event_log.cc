@@ -6,9 +6,9 @@
 #include "base/json/json.h"
 #include "base/threads.h"
 #include "base/units.h"
+#include "migration/evidence/evidence.h"
 #include "registry/records/account.h"
 #include "registry/records/entries.h"
-#include "registry/records/evidence.h"
 #include "registry/store/backoff.h"
 
 namespace caravan {

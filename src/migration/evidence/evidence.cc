@@ -1,6 +1,6 @@
-#include "registry/records/evidence.h"
+#include "migration/evidence/evidence.h"
 
-#include "registry/records/entries.h"
+#include "migration/evidence/states.h"
 
 namespace caravan {
 

@@ -1,0 +1,1 @@
+caravan_library(evidence USES caravan::model_proto)

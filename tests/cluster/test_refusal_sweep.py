@@ -9,6 +9,7 @@ import itertools
 import os
 import random
 import subprocess
+import time
 
 import pytest
 from harness import (
@@ -23,7 +24,7 @@ from harness import (
     wait_until,
 )
 from harness.daemon import PATIENCE_S
-from harness.refusals import Refusal, end_refusals, was_refused
+from harness.refusals import Refusal, count_refusals, end_refusals, was_refused
 
 QUICK = ("accept4", "fallocate", "fsync,fdatasync", "getdents64")
 KINDS = {
@@ -70,6 +71,7 @@ KINDS = {
 ONLY_AT_THE_START = ("read", "write", "recvmsg,recvfrom", "sendmsg,sendto")
 # gRPC aborts as it starts without them, and the unit then starts the program again.
 FATAL_AT_THE_START = ("epoll_create1", "epoll_ctl", "eventfd2")
+FEW_REFUSALS = 5  # More than one command meets, unless it tries again and again.
 
 
 def batches():
@@ -113,22 +115,39 @@ class Site:
             ("etcd", "snapshot", self.cluster.directory / f"{name}.snapshot"),
         ]
 
-    def attempt(self, words, prefix=()):
+    def attempt(self, words, prefix=(), traced=None):
         """It may fail, but must end with one of the documented codes."""
-        done = subprocess.run(
+        deadline = time.monotonic() + PATIENCE_S
+        refused = count_refusals(self.trace)
+        with subprocess.Popen(
             [*prefix, *self.cli.command(*words)],
             env=self.cli.environment,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
             errors="replace",
-            timeout=PATIENCE_S,
-        )
-        assert_sound(done.stderr, words)
-        assert done.returncode in range(6), (words, done.stderr)
+        ) as command:
+            try:
+                if traced:
+                    self.lift_a_tracer_that_only_slows(command, traced, refused)
+                _, stderr = command.communicate(timeout=deadline - time.monotonic())
+            finally:
+                command.kill()
+        assert_sound(stderr, words)
+        assert command.returncode in range(6), (words, stderr)
 
-    def attempt_chores(self, prefix=()):
+    def lift_a_tracer_that_only_slows(self, command, traced, refused_before):
+        """strace stops every call of every thread, refused or not. On a busy machine that alone
+        breaks a migration's link again and again. A command that hangs does so without the tracer
+        too, and one that goes round because it is refused keeps its tracer."""
+        try:
+            command.communicate(timeout=PATIENCE_S / 2)
+        except subprocess.TimeoutExpired:
+            if count_refusals(self.trace) - refused_before < FEW_REFUSALS:
+                end_refusals(traced.pid)
+
+    def attempt_chores(self, prefix=(), traced=None):
         for words in self.chores():
-            self.attempt(words, prefix)
+            self.attempt(words, prefix, traced)
 
     def assert_works(self):
         def settled():
@@ -196,7 +215,7 @@ def test_a_running_agent(site, refusals):
         if refusal.calls in ONLY_AT_THE_START:
             continue
         with refusal.within(site.a.pid, site.trace):
-            site.attempt_chores()
+            site.attempt_chores(traced=site.a)
         assert site.a.running()
 
 
@@ -214,7 +233,7 @@ def test_a_running_member(site, refusals):
         if refusal.calls in ONLY_AT_THE_START:
             continue
         with refusal.within(site.cluster.etcd.pid, site.trace):
-            site.attempt_chores()
+            site.attempt_chores(traced=site.cluster.etcd)
         assert site.cluster.etcd.running()
 
 

@@ -70,8 +70,12 @@ def end_refusals(pid):
     wait_until(lambda: _tracers(pid) <= {0}, "strace to let go")
 
 
+def count_refusals(trace):
+    return trace.read_text(errors="replace").count("(INJECTED)") if trace.exists() else 0
+
+
 def was_refused(trace):
-    return trace.exists() and "(INJECTED)" in trace.read_text(errors="replace")
+    return count_refusals(trace) > 0
 
 
 def _tracers(pid):

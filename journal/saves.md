@@ -116,6 +116,26 @@ These are of 004da969 on a quiet virtual machine with 32 cores, one run each:
 That disk has no one speed. At 1/8 it took the first three quarters at 2.6 GB/s or more, and the last at 0.8 GB/s. The audit is not to blame, since at 1/4 it had twice the work
 and ended within 1.1 s. The dry run writes for a second, and so sees only the first speed.
 
+In bc2b5fee a dry run writes for up to 10 s, and takes its rate from the second half. `bench/save` there writes its probe while the save still has its blocks, and touches
+as much memory before the resume. Nothing in the writer or the loader had changed. These ran in this order on a machine of the same kind, and the last has pages that compress:
+
+| lumenfield at | 1/4 | 1/4 | 1/4 | 1/8, with etcd's program as content | goal |
+| --- | --- | --- | --- | --- | --- |
+| file over footprint | 1.013 | 1.031 | 1.008 | 0.53 | 1.02 |
+| save, and the disk's writing, s | 11.8, 24.6 | 23.8, 25.9 | 8.7, 25.6 | 3.6, 8.5 | |
+| resume, and the disk's reading, s | 10.3, 9.0 | 10.7, 9.4 | 11.0, 10.3 | 3.3, 5.1 | |
+| resume over the disk | 1.15 | 1.13 | 1.07 | 0.65 | 1.15 |
+| touching that much memory, s | 3.9 | 0.5 | 0.6 | 0.3 | |
+| the dry run's error | +109% | -11% | -4% | -29% | 20% |
+
+- **The resume keeps up with the disk if the machine has had its memory before.** The 2.17 above had no such warming. That is the likely cause, and was not shown by a pair of runs.
+- **A save's ratio to this disk means little.** The same save took 8.7 to 23.8 s. The disk seems to write blocks that it has had three times as fast as new ones, which would
+  also explain the +109%: that dry run got new blocks, and left them to the save. The slowest save had the most time to write pages twice, and so missed the goal for the file.
+- Packing about halves the file, and the resume then beats the disk's plain reading.
+- The forecast leaves out the 0.4 to 0.9 s outside the writer, which is most of the last run's error.
+
+Next: time saves on a real disk, add that fixed cost to the forecast, keep the trial at 1 s for an order with a deadline, and let the protocol give up a copy in an unsettled commit.
+
 The figures before those were taken on a busy machine. These are three alternate runs of lumenfield at 1/32, which is 2.26 GiB, on 32 cores at a load of 165 to 316,
 and a disk of about 0.8 GB/s. The later build also has the receiver that lands pages without locks.
 

@@ -141,8 +141,10 @@ VmNames plan_save(const api::DrainOrder& order, const api::Drain& status, bool m
   if (moves_over && order.options().dry_run())
     vms.insert(status.vms_late().begin(), status.vms_late().end());
   if (moves_over) return vms;
-  // A link takes a moment to show its rate. One that has not by then is not counted on.
-  const Duration trial = std::min<Duration>(2s, order.deadline_ms() * 1ms / 4);
+  // A link takes a moment to show its rate. One that has not by then is not counted on. A far
+  // deadline can spare more, since a busy host's first seconds are a poor guide to the rest.
+  const Duration deadline = order.deadline_ms() * 1ms;
+  const Duration trial = std::clamp<Duration>(2s, deadline / 15, deadline / 4);
   if (order.deadline_ms() == 0 || order.options().dry_run() || elapsed < trial) return {};
   for (const auto& [vm, fate] : status.fates()) {
     if (fate == api::Drain::MOVING) vms.insert(vm);

@@ -92,6 +92,10 @@ TEST_F(DrainPlanTest, TheDiskWaitsForTheMovesUnlessADeadlineWouldPass) {
   status.add_vms_in_time("going");
   status.add_vms_in_time("next");
   EXPECT_THAT(plan_save(order_, status, /*moves_over=*/false, 2s), ElementsAre("last"));
+
+  order_.set_deadline_ms(600'000);
+  EXPECT_THAT(plan_save(order_, status, /*moves_over=*/false, 39s), IsEmpty());
+  EXPECT_THAT(plan_save(order_, status, /*moves_over=*/false, 40s), ElementsAre("last"));
 }
 
 TEST_F(DrainPlanTest, AnOfferStandsOnlyWhileNoOtherHostIsClearlyBetter) {

@@ -22,6 +22,7 @@ void DiskLegs::start(const std::string& id, const VmNames& vms) {
   thread_.reset();
   SaveOrder order{.id = id, .vms = {vms.begin(), vms.end()}, .dry_run = order_.options().dry_run()};
   if (order_.resume_after_ms() > 0) order.resume_after = order_.resume_after_ms() * 1ms;
+  if (order_.deadline_ms() > 0) order.trial = 1s;  // Its dry run must answer within 2 s.
   // This reads from the disk, which under a deadline is for the VMs first.
   if (!order.dry_run && order_.deadline_ms() == 0) {
     for (Part* const part : host_.all_parts()) part->expect_emptying();

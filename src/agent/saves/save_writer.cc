@@ -28,12 +28,12 @@ SaveWriter::SaveWriter(Host& host, SaveFolder& folder, Group group, saved::Roste
   roster_.set_hash_seed(hash_seed_);
 }
 
-Status SaveWriter::write(const std::string& file, Manner manner) {
+Status SaveWriter::write(const std::string& file, Manner manner, Duration trial) {
   RETURN_IF_ERROR(survey());
   const Duration survey_time = crew_.end_phase("survey");
   RETURN_IF_ERROR(create(file));
   crew_.end_phase("create");
-  if (manner == Manner::kDryRun) return rehearse(survey_time);
+  if (manner == Manner::kDryRun) return rehearse(trial, survey_time);
   if (manner == Manner::kLive) RETURN_IF_ERROR(copy_ahead([&] { return is_time_to_stop(); }));
   crew_.end_phase("write");
   RETURN_IF_ERROR(finish());
@@ -41,14 +41,20 @@ Status SaveWriter::write(const std::string& file, Manner manner) {
   return ok();
 }
 
-// A disk's cache would hide its speed for a while, so the trial ends with a sync. At the end of a
-// save the page tables are walked once more.
-Status SaveWriter::rehearse(Duration survey_time) {
-  constexpr Duration kTrial = 1s;
-  RETURN_IF_ERROR(
-      write_pages(0, kHottest, [&] { return host_.lock.now() - created_at_ > kTrial; }));
+// A disk's cache hides its speed for some seconds, so a trial that runs out of time takes the rate
+// of its second half, with a sync. At the end of a save the page tables are walked once more.
+Status SaveWriter::rehearse(Duration trial, Duration survey_time) {
+  Mark halfway{created_at_, 0};
+  bool out_of_time = false;
+  RETURN_IF_ERROR(write_pages(0, kHottest, [&]() REQUIRES(host_lock) {
+    const Instant now = host_.lock.now();
+    if (now - created_at_ <= trial / 2) halfway = {now, frames_written_};
+    out_of_time = now - created_at_ > trial;
+    return out_of_time || host_.told_to_stop;  // A shutdown's save waits for this one.
+  }));
   RETURN_IF_ERROR(crew_.for_each_unlocked(1, [&](size_t) { return file_->sync(); }));
-  forecast_end_ = host_.lock.now() + from_seconds(seconds_left()) + survey_time;
+  const double left = out_of_time ? seconds_left(halfway) : seconds_left();
+  forecast_end_ = host_.lock.now() + from_seconds(left) + survey_time;
   return ok();
 }
 
@@ -126,10 +132,10 @@ bool SaveWriter::is_time_to_stop() const {
   return left <= sender_.footprint() / 4 && from_seconds(seconds_left()) <= kShortStop;
 }
 
-double SaveWriter::seconds_left() const {
-  if (frames_written_ == 0) return 0;
-  return to_seconds(host_.lock.now() - created_at_) * static_cast<double>(sender_.frames_left()) /
-         static_cast<double>(frames_written_);
+double SaveWriter::seconds_left(Mark since) const {
+  if (frames_written_ == since.frames_written) return 0;
+  return to_seconds(host_.lock.now() - since.at) * static_cast<double>(sender_.frames_left()) /
+         static_cast<double>(frames_written_ - since.frames_written);
 }
 
 Status SaveWriter::finish() {

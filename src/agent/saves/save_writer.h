@@ -19,7 +19,7 @@ class SaveWriter {
   enum class Manner {
     kLive,    // The guests run until most has been written.
     kStill,   // They stop first, so that no page is written twice.
-    kDryRun,  // It writes for a moment, to learn the disk's speed.
+    kDryRun,  // It writes for the `trial` at most, to learn the disk's speed.
   };
 
   // A hundredth is for the tables, and for what the guests write meanwhile.
@@ -30,7 +30,7 @@ class SaveWriter {
 
   // The work. If it succeeds, and was no dry run, the guests are stopped for good, and the file is
   // durable and has passed the audit.
-  Status write(const std::string& file, Manner manner) REQUIRES(host_lock);
+  Status write(const std::string& file, Manner manner, Duration trial) REQUIRES(host_lock);
 
   // Call this ten times a second meanwhile, and `give_up` if it fails.
   Status tend() REQUIRES(host_lock);
@@ -44,10 +44,14 @@ class SaveWriter {
 
  private:
   using Buffers = Crew::Buffers;
+  struct Mark {
+    Instant at;
+    uint64_t frames_written;
+  };
 
   Status survey() REQUIRES(host_lock);
   Status create(const std::string& file) REQUIRES(host_lock);
-  Status rehearse(Duration survey_time) REQUIRES(host_lock);
+  Status rehearse(Duration trial, Duration survey_time) REQUIRES(host_lock);
   Status copy_ahead(const std::function<bool()>& enough) REQUIRES(host_lock);
   bool is_time_to_stop() const;
   Status finish() REQUIRES(host_lock);
@@ -59,7 +63,8 @@ class SaveWriter {
   Status write_image(GuestIndex guest) REQUIRES(host_lock);
   Status write_index();
   bool disk_is_busy() const { return file_->writes_under_way() >= folder_.depth(); }
-  double seconds_left() const;
+  double seconds_left(Mark since) const;  // At the rate since then.
+  double seconds_left() const { return seconds_left({created_at_, 0}); }
 
   Status stop_guests() REQUIRES(host_lock);
   Status check_guests() REQUIRES(host_lock);

@@ -92,9 +92,10 @@ class Saving {
     roster.set_resume_after_ms(order_.resume_after.value_or(0s) / 1ms);
     const auto work = std::make_shared<Work>(site_, group_, std::move(roster));
     const std::string draft = Saves::draft_of(order_.id);
-    host_.platform.spawn("save", [&site = site_, own = work, draft, manner = manner_]() mutable {
+    host_.platform.spawn("save", [&site = site_, own = work, draft, manner = manner_,
+                                  trial = order_.trial]() mutable {
       const Locked locked(site.host.lock);
-      const Status written = own->writer.write(draft, manner);
+      const Status written = own->writer.write(draft, manner, trial);
       if (!written.ok()) own->writer.give_up(written);
       if (!written.ok() || manner == Manner::kDryRun) remove_draft(site, draft);
       std::exchange(own, nullptr)->outcome = written;

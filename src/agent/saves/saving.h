@@ -17,6 +17,7 @@ struct SaveOrder {
   bool dry_run = false;
   std::optional<Duration> resume_after;  // If the host is still up by then.
   bool in_quarantine = false;  // The `vms` are stranded copies, and no VMs of this host's.
+  Duration trial = 10s;        // How long a dry run may write.
 };
 
 // Returns when the save has ended: COMMITTED if all the VMs are saved and would outlive a power

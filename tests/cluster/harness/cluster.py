@@ -77,6 +77,10 @@ class Host(Daemon):
     def show(self):
         return self._cli("host", "show", self.name)
 
+    def show_answered(self):
+        """As `show`, which gives a busy agent only 1.5 s, and then has none of its figures."""
+        return wait_until(lambda: (host := self.show())["store_path"] and host, "an answer")
+
     def copies(self):
         """How many VMs it has a copy of, whoever owns them."""
         host = self.show()
@@ -84,7 +88,7 @@ class Host(Daemon):
 
     def store_bytes(self):
         """What the arena really takes from the system."""
-        return os.stat(self.show()["store_path"]).st_blocks * 512
+        return os.stat(self.show_answered()["store_path"]).st_blocks * 512
 
     def wait_for_frames(self, used, within_s=PATIENCE_S):
         """Waits until that many are in use and none is reserved, then recounts them."""
@@ -250,10 +254,10 @@ class Cluster:
             self.cli("host", "check", host)
         if names := list(self.vms()):
             self.cli("vm", "delete", *names)
-        for template in self.cli("template", "list"):
-            if template["held"]:
-                copy = (template["name"], "--host", template["host"])
-                self.cli("template", "delete", *copy, "--force")
+        for host in self.hosts.values():
+            for template in host.show_answered()["templates"]:
+                if template["held"]:
+                    self.cli("template", "delete", template["name"], "--host", host.name, "--force")
         for host in self.hosts.values():
             host.wait_for_frames(0)
             wait_until(lambda: host.store_bytes() == 0, f"{host.name} to give its memory back")

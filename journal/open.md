@@ -140,7 +140,6 @@ These are how Caravan is, and could be better.
 - A state folder from a backup brings a deleted template back, as the promises allow.
 - A reinstalled host's drain fails for a template that it lacks, if the other copies were deleted one by one with `--force`. It may be the last copy on a disk that is not mounted, and the drain names the command that ends this.
 - The tombstone of a VM that died with its host stays for good, since a replaced machine needs it if it returns.
-- Packages of two commits between releases have one version, so `apt-get install` may take the later one for installed.
 
 ### Rolls and rules
 

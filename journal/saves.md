@@ -65,6 +65,10 @@ when waiting for a neighbour could not help, since a save is an outage.
 | The agent's own unit sends SIGPWR if systemd is `stopping` | Chosen. It needs no setting, and leaves no cordon, since nobody would lift it. |
 | To move VMs at a shutdown | Off by default, since neighbours share a battery. With `shutdown_deadline` the agent gives itself the order of `drain --to-disk --deadline`, and then saves whatever is left. |
 
+**A far deadline gave up its link after 2 s.** From then on, one forecast that calls a VM late sends it to the disk for good. On a starved machine that stood still for up to 1.5 s at a time,
+drains with ten minutes to go were cancelled within seconds, and saved VMs that could have moved. The link's trial is now at least a fifteenth of the deadline, which changes nothing up to 30 s, and
+takes no more than that share from the disk. A standstill after the trial can still cost a move, though never a VM.
+
 The VMs that a rule selects are [always saved](drain-orders.md#rules-at-a-shutdown).
 
 ## What a failed move has left
@@ -133,7 +137,9 @@ as much memory before the resume. Nothing in the writer or the loader had change
 - Packing about halves the file, and the resume then beats the disk's plain reading.
 - The forecast leaves out the 0.4 to 0.9 s outside the writer, which is most of the last run's error.
 
-Next: time saves on a real disk, add that fixed cost to the forecast, keep the trial at 1 s for an order with a deadline, and let the protocol give up a copy in an unsettled commit.
+**The longer dry run stayed out of the tree.** It met the goal in two runs of four and had the worst error of all in a third, and the two designs were never run by turns.
+It also keeps the VMs busy for ten times as long, and a real `drain --to-disk` without a deadline is refused meanwhile. 35dc9543 has it with three mends, which were compiled and never run:
+a deadline keeps the trial of 1 s, a shutdown cuts it short, and a host that is written out early takes its rate from the whole trial.
 
 The figures before those were taken on a busy machine. These are three alternate runs of lumenfield at 1/32, which is 2.26 GiB, on 32 cores at a load of 165 to 316,
 and a disk of about 0.8 GB/s. The later build also has the receiver that lands pages without locks.
@@ -167,9 +173,26 @@ The agent logs its phases. In the best of those runs:
 by far the largest item in its profile. Making those 500 ms ahead gained nothing, at 7.2-10.9 s against 7.7-11.4 s, and was dropped. At 1/16 that clearing was 60% of the loaders' samples, at about 0.5 GB/s for each core.
 `bench/save` therefore now times the first touch of as much memory too.
 
+## Where each goal stands
+
+The figures are those of the two tables from quiet machines. None is at full size, and none is from a physical disk.
+
+| goal | measured | what stands in the way |
+| --- | --- | --- |
+| The file is 1.02 times the footprint | Met in four runs of six. The others had 1.024 and 1.031. Pages that compress gave 0.53. | A page that is written during the save is appended twice. The two misses were the two slowest saves, at 20 and 24 s. |
+| A save takes 1.15 times the disk's time | Met in five runs of seven, and missed with 1.23 and 1.34. That does not show the goal to be met. | The same save took 8.7 to 23.8 s on that virtual disk, so the yardstick varies by more than the margin. Caravan's own cost outside the writer is 0.4 to 0.9 s. |
+| A resume takes 1.15 times the disk's time | Met in all four runs into memory that had been touched, and in two of three without. The third had 2.17. | The first touch of memory, which took up to 3.9 s for 18 GiB by itself. A host that has just booted may pay it. |
+| VMs answer within 2 s, and their pages follow | **Not built.** | [P13](#resuming-once) forbids running from a file before all of it has been checked, and reading 18 GiB took 8.5 to 10.3 s. The tables are ready after 0.22 to 0.56 s. |
+| The dry run is within 20% | **Missed.** It was 36%, 43% and 68% too short. | One second sees only the disk's cache, at 2.6 GB/s, where the save ends at 0.8 GB/s. Ten seconds gave +109%, -11%, -4% and -29%. |
+
 ## Metrics
 
 A rebalance took a host with saved VMs for an empty one, and filled the room that they need to resume. It now leaves such a host out. Other placement relies on the drain's cordon.
 
 `can_be_emptied` used to ask for one neighbour, so at 56% full it was 0 for every host, and its alert never ended. It now fills up to 16 neighbours with VMs of the mean size.
 The times are bytes over the rate of the last save or the largest recent migration, and a host without a migration borrows its site's slowest. A restart forgets those rates.
+
+## Restaged tests
+
+- `lose_the_registry_at` stops the source at `reclaiming` too. If the destination was slow after its commit, the source could take the VM back before the test had killed etcd.
+- `assert_no_leaks` and `store_bytes` wait for an answer of each agent. They took an agent that was silent for 1.5 s for one without templates, or without a store.

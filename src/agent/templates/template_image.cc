@@ -71,7 +71,14 @@ class Batch {
   }
 
   // An upload comes in small pieces, and threads for those would take longer than their work.
-  bool is_worth_threads() const { return slices_[0].to_fill.size() >= TemplateImage::kSlicePages; }
+  // So they would for pages that need no filling, on a machine that is short of processors.
+  bool is_worth_threads() const {
+    const auto fills = [](const Slice& slice) {
+      return std::ranges::any_of(slice.to_fill, [](FrameId frame) { return frame != kZeroFrame; });
+    };
+    return slices_[0].to_fill.size() >= TemplateImage::kSlicePages &&
+           std::ranges::any_of(std::span(slices_).first(size_), fills);
+  }
   // Two threads fill as fast as one hashes. The batch must stay as it is until they have ended.
   std::vector<Thread> start(Host& host, TemplateImage& image) const {
     std::vector<Thread> threads;

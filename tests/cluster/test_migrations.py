@@ -249,9 +249,11 @@ def read_until(terminal, pattern):
 
 
 def hasten(cluster):
-    """Lets the one drain end, and returns its id."""
+    """Lets the one drain end, unless it was quicker than this test, and returns its id."""
     (status,) = cluster.cli("migration", "list")
-    return cluster.cli("migration", "set", status["id"], "--bandwidth", "50mbit")["id"]
+    done = cluster.cli.run("migration", "set", status["id"], "--bandwidth", "50mbit", expect=None)
+    assert done.returncode == 0 or "has ended: it was committed" in done.stderr, done.stderr
+    return status["id"]
 
 
 def test_progress_is_one_live_line_on_a_terminal(cluster, herd):

@@ -22,6 +22,7 @@ class Moment:
     role: str  # Whose agent holds still at the fault point.
     point: str
     delay_s: tuple = None  # If given, the drain goes on for a random time in this range first.
+    or_else: str = None  # A later point, at which it is held if it never comes to that one.
 
 
 MOMENTS = {
@@ -35,6 +36,9 @@ MOMENTS = {
         Moment("confirming", DESTINATION, "confirming"),
     )
 }
+# In any mode, late leases or a way back that seems slow may keep the guests at home until all of
+# their memory has crossed. They are then first lent for the audit.
+FIRST_LOAN = Moment("lent", SOURCE, "lent", or_else="auditing")
 
 
 @dataclasses.dataclass(frozen=True)

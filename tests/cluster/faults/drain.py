@@ -90,7 +90,7 @@ class Drain:
         self.witnesses = self.guests.witnesses
         self.strikes = []
         self.listings = []  # Of the VMs: every one that anybody has seen.
-        self._operator = Operator(self.look, lambda: self.status(expect=None))
+        self._operator = Operator(lambda: self.status(expect=None), self.look, self._find_arrivals)
         words = ("drain", source.name, "--to", destination.name, "--bandwidth", bandwidth)
         words += ("--except", f"resident-{tag}-{source.name}", *mode_flags, *flags, "-o", "json")
         command = ("sh", "-c", 'exec "$@" > report.json', "sh", *rig.cli.command(*words))
@@ -129,19 +129,21 @@ class Drain:
         With `holds_source` the source's agent stops in the same instant, so no lease runs out.
         """
         points = self.points[moment.role]
-        armed = points.arm(moment.point)
+        stops = list(filter(None, (moment.or_else, moment.point)))
+        *_, armed = map(points.arm, stops)
         self._operator.get_ready()
         with contextlib.ExitStack() as traps:
             if holds_source and moment.role != SOURCE:
                 traps.callback(os.close, stop_on_removal(armed, self.hosts[SOURCE].pid))
             self.command.start()
             wait_until(lambda: points.holding() or not self.command.running(), moment.name)
-        points.disarm(moment.point)
+        for point in stops:
+            points.disarm(point)
         self._operator.begin()
         if moment.delay_s:
             points.release()
             time.sleep(self.random.uniform(*moment.delay_s))
-        return moment.point in points.passed()
+        return not set(stops).isdisjoint(points.passed())
 
     def strike(self, fault):
         at = time.monotonic()
@@ -182,8 +184,7 @@ class Drain:
     def look(self, names=None):
         """The movers, or these VMs, as an operator sees them if at all. The clients are told."""
         asked = time.monotonic()
-        vms = self.rig.cli("vm", "list", expect=None)
-        listing = {vm["name"]: vm for vm in vms} if isinstance(vms, list) else {}
+        listing = self._list_vms()
         self.listings.append(Listing(asked, time.monotonic(), listing))
         self.witnesses.learn(listing.values())
         return {name: listing[name] for name in names or self.movers if name in listing}
@@ -274,9 +275,9 @@ class Drain:
         truth = rig.vms()
         vms = {name: vm for name, vm in truth.items() if vm["state"] != "lost"}
         survivors = [name for name in self.movers if name in vms]
-        for name, vm in vms.items():
+        for vm in vms.values():
             assert vm["address"].partition(":")[0] == rig.network.ip[vm["host"]], vm
-            self.witnesses[name].read_everything(vm["address"])
+        rig.each(lambda name: self.witnesses[name].read_everything(vms[name]["address"]), vms)
         self._assert_reports_true(truth)
         for host in self.hosts.values():
             rig.cli("host", "check", host.name)
@@ -293,6 +294,16 @@ class Drain:
         for host in rig.cli("host", "list"):
             assert host["frames_peak"] * PAGE <= host["memory_cap_bytes"]
         rig.assert_no_leaks()
+
+    def _list_vms(self, *flags):
+        vms = self.rig.cli("vm", "list", *flags, expect=None)
+        return {vm["name"]: vm for vm in vms} if isinstance(vms, list) else {}
+
+    def _find_arrivals(self):
+        """A silent source sends no client on, and holds up a listing of every host for seconds."""
+        silent = any(strike.fault.mutes == SOURCE for strike in self.strikes)
+        if silent and "confirmed" in self.points[DESTINATION].left_behind():
+            self.witnesses.learn(self._list_vms("--host", self.hosts[DESTINATION].name).values())
 
     def _assert_reports_true(self, vms):
         endings = []

@@ -42,8 +42,8 @@ class Guests:
         and the pages that they never wrote must still share their frames."""
         self._cluster.cli("vm", "pause", *names)
         vms = self._cluster.vms()
-        sharers = collections.defaultdict(list)
-        for name in names:
+
+        def compare(name):
             twin, unwritten = self._replay(name, vms[name]["steps"])
             memory = memoryview(self._cluster.cli.run("vm", "dump", name).stdout)
             differing = [
@@ -53,8 +53,12 @@ class Guests:
             ]
             assert not differing, f"{name} differs from its twin in pages {differing[:20]}"
             frames = page_map(self._cluster, name)
-            for page in unwritten:
-                sharers[self._made[name][0], page].append(frames[page])
+            return {page: frames[page] for page in unwritten}
+
+        sharers = collections.defaultdict(list)
+        for name, frames in self._cluster.each(compare, names).items():
+            for page, frame in frames.items():
+                sharers[self._made[name][0], page].append(frame)
         # A guest may have been paused between a split and the write that asked for it.
         apart = [page for page, frames in sharers.items() if len(set(frames)) > 1]
         assert len(apart) <= len(names), f"nobody wrote these, yet they are not shared: {apart}"
@@ -68,10 +72,12 @@ class Guests:
     def _replay(self, name, steps):
         template, workload = self._made[name]
         boot = " ".join(f"{key}={value}" for key, value in (workload | {"name": name}).items())
-        image = self._image("twin")
+        image = self._image(f"twin-{name}")
         command = [BIN / "caravan-guest", "--replay", "--boot", boot, "--steps", str(steps)]
         command += ["--origin", self._image(template), "--image", image]
         records = subprocess.run(command, capture_output=True, check=True).stdout
         first_writes = [step for _, step in struct.iter_unpack("<QQ", records)]
         unwritten = [page for page, step in enumerate(first_writes) if step == _NEVER_WRITTEN]
-        return memoryview(image.read_bytes()), [page for page in unwritten if page >= CLIENT_PAGES]
+        memory = memoryview(image.read_bytes())
+        image.unlink()
+        return memory, [page for page in unwritten if page >= CLIENT_PAGES]

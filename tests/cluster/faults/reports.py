@@ -48,14 +48,14 @@ class Limbo:
 class Operator:
     """Keeps listing the VMs and one migration, and remembers every answer."""
 
-    def __init__(self, look, ask):
+    def __init__(self, ask, *looks):
         self.statuses = []
         self._begun = threading.Event()
         self._stopping = threading.Event()
         self._failures = []
         self._threads = [
             threading.Thread(target=self._repeat, args=(action,), daemon=True)
-            for action in (look, lambda: self.statuses.append(ask()))
+            for action in (*looks, lambda: self.statuses.append(ask()))
         ]
 
     def get_ready(self):

@@ -8,7 +8,7 @@ import pytest
 from harness import ABORTED, DONE, FAILED, PAGE, SPLITTER, UNSETTLED, wait_until
 from harness.intruder import etcdctl
 
-from .catalogue import DESTINATION, FAULTS, MOMENTS, NO_RESUMING, OUTAGES, SOURCE
+from .catalogue import DESTINATION, FAULTS, FIRST_LOAN, MOMENTS, NO_RESUMING, OUTAGES, SOURCE
 from .drain import CROWD, FEW, STREAMS, Drain
 from .guests import RESIDENT
 from .trial import FREE_S, PROMPTLY_S, RESUME_S
@@ -25,7 +25,8 @@ def drain(rig, request):
 def strike(drain, moment, fault):
     """A source that is to die or be isolated is held until then, or it might recall its guests."""
     fault = FAULTS[fault]
-    assert drain.run_to(MOMENTS[moment], holds_source=SOURCE in (fault.ends, fault.isolates))
+    moment = FIRST_LOAN if moment == "lent" else MOMENTS[moment]
+    assert drain.run_to(moment, holds_source=SOURCE in (fault.ends, fault.isolates))
     return drain.strike(fault).at
 
 
@@ -433,9 +434,9 @@ def test_a_commit_that_won_unheard_outlives_a_full_destination_and_then_a_cut(
     drain.finish()
 
 
-def lose_etcd_before_leave(drain, moment="lent"):
+def lose_etcd_before_leave(drain, moment=FIRST_LOAN):
     """Returns the time of that, once the drain has come as far as it can. It must be slow."""
-    assert drain.run_to(MOMENTS[moment])
+    assert drain.run_to(moment)
     lost_at = drain.strike(OUTAGES["kill"]).at
     drain.points[SOURCE].release()
     time.sleep(6)
@@ -483,7 +484,7 @@ def test_a_full_source_does_not_keep_its_guests_stopped_for_etcd(rig, request):
     group = dataclasses.replace(FEW, workload=RESIDENT)  # They need no frames of their own.
     with Drain(rig, POSTCOPY, request.node.name, UNHURRIED, group) as drain:
         drain.fill_source()
-        since = lose_etcd_before_leave(drain, "copying")
+        since = lose_etcd_before_leave(drain, MOMENTS["copying"])
         time.sleep(RESUME_S)
         drain.witnesses.wait_for_service(drain.movers, RESUME_S)
         assert drain.longest_silence(since) <= RESUME_S

@@ -7,7 +7,7 @@ import pytest
 from harness import ABORTED, DONE, wait_until
 from test_known_defects import known_defect, promise
 
-from .catalogue import DESTINATION, FAULTS, MODES, MOMENTS, SOURCE
+from .catalogue import DESTINATION, FAULTS, FIRST_LOAN, MODES, MOMENTS, SOURCE
 from .drain import FEW, STREAMS, Drain
 from .guests import MOVER, RESIDENT
 from .trial import FREE_S, PROMPTLY_S
@@ -203,8 +203,8 @@ def test_a_suspended_drain_ends_as_soon_as_either_agent_is_known_to_be_dead(drai
 def test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle(rig, request, mode, rate):
     """They write 20 Mbit/s between them, all of which a loan must send back."""
     with Drain(rig, MODES[mode], request.node.name, SLOW) as drain:
-        # On so slow a link the default lends nothing before the end.
-        assert drain.run_to(MOMENTS["copying" if mode == "auto" else "lent"])
+        # On so slow a link the default lends nothing before the end, and a relay may do the same.
+        assert drain.run_to(MOMENTS["copying"] if mode == "auto" else FIRST_LOAN)
         drain.points[SOURCE].release()
         since = time.monotonic()
         rig.network.narrow(drain.hosts[DESTINATION].name, drain.hosts[SOURCE].name, rate)

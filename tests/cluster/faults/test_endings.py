@@ -1,6 +1,7 @@
 """Endings that take two faults or more, each at its own moment. None needs an operator."""
 
 import dataclasses
+import os
 import signal
 import time
 
@@ -437,8 +438,12 @@ def test_a_commit_that_won_unheard_outlives_a_full_destination_and_then_a_cut(
 def lose_etcd_before_leave(drain, moment=FIRST_LOAN):
     """Returns the time of that, once the drain has come as far as it can. It must be slow."""
     assert drain.run_to(moment)
-    lost_at = drain.strike(OUTAGES["kill"]).at
+    lost_at = time.monotonic()
+    # A source that is held until all three have died may lose its link.
+    for member in drain.rig.etcd.members:
+        os.killpg(member.pid, signal.SIGSTOP)
     drain.points[SOURCE].release()
+    drain.strike(OUTAGES["kill"])
     time.sleep(6)
     return lost_at
 

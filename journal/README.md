@@ -120,6 +120,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [lineage.md](lineage.md) | Private pages cross as differences from their template |
 | [busy-clients.md](busy-clients.md) | Which loans busy clients end, and what a lone client costs |
 | [more-bases.md](more-bases.md) | Differences from a fork's parent, the last sending and the last checkpoint, on real guests too |
+| [line-sums.md](line-sums.md) | Sending a stale page again as its lines: built, measured and left out |
 | [one-template-from-many.md](one-template-from-many.md) | Sources that bring one template at once |
 | [splits-in-batches.md](splits-in-batches.md) | Why guests that split fast lost work, with or without a drain |
 | [differences.md](differences.md) | Small writes go back as lines |

@@ -64,5 +64,5 @@ These are three runs of `bench/clients` at 0fcf5ffe, on 32 cores. `readers` is t
 | The same at 10 ms | 58,000 to 63,000 | 60,000 |
 | One lent client without a pipeline | **2,040 to 2,260** | 5,000 |
 
-The last misses its goal. That machine wakes a thread slowly: the same client gets 8,500 at rest, where the goal was set beside 23,600. A request at rest takes two wakes, and on loan ten, which is about the ratio that we see.
+The last misses its goal. We gave this reason, which [proved to be the smaller part](busy-clients.md#what-a-lone-client-costs). That machine wakes a thread slowly: the same client gets 8,500 at rest, where the goal was set beside 23,600. A request at rest takes two wakes, and on loan ten, which is about the ratio that we see.
 Two of the ten hand a guest's ring on to a stream's thread, and could go if the stream listened for it. Only spinning would spare the others.

@@ -58,7 +58,7 @@ Families of three real guests at 100 Mbit/s sent 5.5 MB in place of 7.2 (Redis),
 ## What is left
 
 `counters` at 1/32 stays at 1.064 to 1.065, against a goal of 1.05. It sends 1,731 MiB for 1,640. By its rates, the rest is cold pages that are written between their first sending and their guest's handover.
-No cache can foresee those. The hypervisor would have to say which lines were written at home, as it does on loan, and the destination to keep a stale page's bytes.
+No cache can foresee those. The hypervisor would have to say which lines were written at home, as it does on loan, and the destination to keep a stale page's bytes. [Sums of lines](line-sums.md) did without the first, and were left out for the recalls that came with them.
 
 ## What each kind gains in a drain of real guests
 
@@ -72,4 +72,4 @@ These are kilobytes of three moves each, there and back, in pre-copy at 100 Mbit
 | Redis: a parent and three forks, likewise | 28,800 to 32,400 | 3,451 to 4,112 | 0.1% | under 0.1% | **6 to 12%** | 6 to 12% |
 
 So real guests gain a tenth, where the dumps had promised up to 85% from a parent. Our reading, which we did not trace, is that forks of one server write the same pages, so the frame that they split from is gone.
-The base that would be left is a sibling's private page, as it was sent. That is the next thing to try.
+The base that would be left is a sibling's private page, as it was sent. It was not built.

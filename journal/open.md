@@ -59,7 +59,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 1. **At 10,000 hosts, one member that works alone is overloaded, and the others may not get through to it to finish their start.** They now keep a place in its queue of connections, which has not been tried at that size
    ([overload.md](overload.md#what-went-wrong)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
-1. **One client without a pipeline gets 2,100 requests a second from a lent VM, where the goal is 5,000,** and `counters` takes 1.06 times its floor, where the goal is 1.05 ([loan-windows.md](loan-windows.md), [more-bases.md](more-bases.md)). Only their benchmarks show them.
+1. **One client without a pipeline gets 2,000 requests a second from a lent VM, where the goal is 5,000.** `counters` takes 1.07 times its floor, where the goal is 1.05, and `touching` with writes of 1 KiB takes 1.37, where it is 1.10 ([busy-clients.md](busy-clients.md#what-stands-in-the-way-of-each-goal)). Only their benchmarks show them.
 1. **The loans of 4,000 VMs with busy clients fail, so they stand still for over a second,** and the source then holds its lock for up to a second ([four-thousand.md](four-thousand.md)). Only a quiet machine shows it, with `bench/run sandboxes-x4`.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.

@@ -61,3 +61,16 @@ A worker waited for a processor about seven times as long as it ran, and an agen
 - An abort now sends a lent guest's clients home, for 2 s. `test_a_forged_balance_*` demanded a broken connection, and now demands that any answer comes from the source, with the true bytes.
   `test_retries_never_give_*` waits for those redirects to end.
 - `test_a_drain_outlives_one_cut_or_reset_after_another` started a dozen commands during a copy of 9 s, and lost that race with five tests on four cores. It now takes the copy's progress from `ss`.
+
+## On a machine that has lost half of its processor time
+
+No assertion or limit was changed.
+
+| test | cause | mend |
+| --- | --- | --- |
+| `test_no_guest_waits_for_a_way_back_*`, in a relay | The drain was never `lent`. `--bandwidth 10mbit` binds the way back too, at 305 pages a second, and a long loan needs 300. So a probe that measures a little less makes the relay a pre-copy, as its guide says. | The source is held at its first loan (`FIRST_LOAN`), which is `lent` or else `auditing`. With pre-copy forced, 12 runs of 12 passed from there. The endings that need a loan do the same. |
+| `test_faulted_drain`, with the source frozen as a commit wins | Guests seemed silent for 5.1 and 5.3 s, and for 3.2 to 3.3 s even in runs that passed. They had long been running. Their clients had the new address only from a listing of all hosts, which waits for the frozen one. | Once the source is silent and the list is written, the operator also lists the destination alone. The same trials then show 0.5 to 0.8 s, in four runs each. |
+| The endings that lose etcd before leave | The source was held until three members had died in turn. That once took 6 s, and cost it the link. | The members are stopped with one signal each, and killed once the source goes on. |
+| The same, with 40 guests | The final checks asked one guest at a time, and the test ran out of its 240 s. | They ask four at a time. |
+
+The second of P4 is still timed on the real clock. At a load of 700 to 780, with about 45% of the time stolen, three of the six trickles showed silences of 1.04 to 1.66 s.

@@ -73,4 +73,7 @@ No assertion or limit was changed.
 | The endings that lose etcd before leave | The source was held until three members had died in turn. That once took 6 s, and cost it the link. | The members are stopped with one signal each, and killed once the source goes on. |
 | The same, with 40 guests | The final checks asked one guest at a time, and the test ran out of its 240 s. | They ask four at a time. |
 
-The second of P4 is still timed on the real clock. At a load of 700 to 780, with about 45% of the time stolen, three of the six trickles showed silences of 1.04 to 1.66 s.
+Two things still rest on the machine. They failed at loads of 530 to 780, with about 45% of the time stolen, when a trial took several times as long as usual.
+
+- The second of P4 is timed on the real clock, by clients that are threads of the test. Eight tests saw silences of 1.04 to 3.04 s. In one, the source's own figure was 98 ms against the clients' 1.35 s.
+- The late cuts must strike within 2 s. To take the copy's progress from `ss` was no mend, since two of six drains still committed before the cut, so that was left out.

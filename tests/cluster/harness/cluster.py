@@ -83,7 +83,12 @@ class Host(Daemon):
 
     def copies(self):
         """How many VMs it has a copy of, whoever owns them."""
-        host = self.show()
+
+        def figures():
+            host = self.show()
+            return host["vms"] is not None and host
+
+        host = wait_until(figures, f"{self.name} to answer")
         return host["vms"] + host["vms_arriving"]
 
     def store_bytes(self):

@@ -269,11 +269,14 @@ void Audit::hash_frames(Sweep& sweep, Step& step) {
     std::vector<PageNumber> pages = std::exchange(step.shared_pages, {});
     step.shared_pages.reserve(pages.size());
     shared.reserve(pages.size());
-    const FramesLocked locked(store_);
     for (const PageNumber page : pages) {
-      const FrameId frame = memory.identify(page);
-      if (frame != kPrivatePage) shared.add(frame);
-      (frame == kPrivatePage ? step.private_pages : step.shared_pages).push_back(page);
+      shared.add_mapped([&] {
+        const FrameId frame = memory.identify(page);
+        return frame == kPrivatePage ? kZeroFrame : frame;
+      });
+      const bool is_shared = shared.frames().back() != kZeroFrame;
+      if (!is_shared) shared.drop(1);
+      (is_shared ? step.shared_pages : step.private_pages).push_back(page);
     }
   }
   if (step.shared_pages.empty() && step.private_pages.empty()) return;

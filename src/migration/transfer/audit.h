@@ -29,7 +29,7 @@ namespace caravan {
 // `capture` that page first.
 //
 // So a page that has not been captured maps what it did at the handover, and a sweep can walk the
-// tables without a lock. It takes frames_lock only to pin the frames that it hashes, and it hashes
+// tables without a lock. It pins the frames that it hashes, and it hashes
 // a shared frame once for all the guests that have been handed over by then.
 //
 // There is one Digest for each block of pages, so what crosses the wire is small.

@@ -16,6 +16,24 @@ bool take_whole(std::span<const std::byte>& from, std::span<std::byte> to) {
 
 }  // namespace
 
+std::span<const FrameId> Bases::pin_if_held(const wire::Offer::Template& offered,
+                                            Environment& environment) {
+  Pins& pins = [&]() -> Pins& {
+    const FramesLocked locked(store_);  // Frames that a peer sends too early look here.
+    return templates_.emplace_back(store_);
+  }();
+  for (; pins.size() < offered.pages(); environment.yield()) {
+    const FramesLocked locked(store_);
+    const TemplateIndex::Entry* const entry = store_.templates().find(identity_of(offered));
+    if (entry == nullptr || !entry->held) break;
+    pins.reserve(offered.pages());
+    const std::span<const FrameId> rest = entry->frames.slots().subspan(pins.size());
+    for (const FrameId frame : rest.first(std::min<size_t>(rest.size(), kSliceEntries)))
+      pins.add(frame);
+  }
+  return pins.frames();
+}
+
 // A share that all of its pages have left would be freed but for its pin, and the rest of a
 // template is no part of the group. So those are kept only where there is ample room beyond all
 // reservations.
@@ -29,25 +47,20 @@ void Bases::keep(const wire::Offer& offer, Environment& environment, ShareFrames
     return keeps_shares_ = true;
   };
   Reservation none(store_);
-  for (const wire::Offer::Template& offered : offer.templates()) {
-    const TemplateIndex::Entry* const here = store_.templates().find(identity_of(offered));
+  for (size_t index = 0; const wire::Offer::Template& offered : offer.templates()) {
+    Pins& pins = templates_.at(index++);
     Accept::Bases kept = Accept::NO_BASES;
-    if (here != nullptr && here->held) {
-      kept = Accept::ALL_PAGES;
+    if (pins.size() > 0) {  // With only some, it was deleted while they were being pinned.
+      if (pins.size() == offered.pages()) kept = Accept::ALL_PAGES;
     } else if (offered.offers_rest() && take_room(3UL * offered.pages())) {
       kept = Accept::WITH_THE_REST;
     } else if (take_room(2UL * offered.pages())) {
       kept = Accept::ITS_SHARES;
     }
-    Pins& pins = [&]() -> Pins& {
-      const FramesLocked locked(store_);  // Frames that a peer sends too early look here.
-      return templates_.emplace_back(store_);
-    }();
     while (kept != Accept::NO_BASES && pins.size() < offered.pages()) {
       environment.yield();
       const FramesLocked locked(store_);
-      kept = kept == Accept::ALL_PAGES ? pin_held(offered, pins)
-                                       : pin_shares(offered, shares, kept, none, pins);
+      kept = pin_shares(offered, shares, kept, none, pins);
     }
     accept.add_bases(kept);
   }
@@ -72,14 +85,6 @@ void Bases::pin_other_shares(const wire::Offer& offer, Environment& environment,
       other_shares_.add(other ? placed.frame : kZeroFrame);
     }
   }
-}
-
-wire::Accept::Bases Bases::pin_held(const wire::Offer::Template& offered, Pins& pins) {
-  const TemplateIndex::Entry* const entry = store_.templates().find(identity_of(offered));
-  if (entry == nullptr || !entry->held) return wire::Accept::NO_BASES;  // It has just been deleted.
-  const size_t end = std::min<size_t>(pins.size() + kSliceEntries, offered.pages());
-  for (uint32_t page = pins.size(); page < end; ++page) pins.add(entry->frames[PageNumber{page}]);
-  return wire::Accept::ALL_PAGES;
 }
 
 wire::Accept::Bases Bases::pin_shares(const wire::Offer::Template& offered, ShareFrames shares,

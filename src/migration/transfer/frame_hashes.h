@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -29,21 +30,22 @@ class FrameHashes {
 
   // The frames were pinned, and there had been so many `handovers`, before they were hashed.
   void remember(const Pins& frames, std::span<const uint64_t> hashes, uint32_t handovers) {
-    for (const FrameId frame : frames.frames()) {
-      hashes_.prefault(frame);
-      tags_.prefault(frame);
-    }
-    const MutexLock lock(writing_);
-    for (size_t i = 0; i < hashes.size(); ++i) {
-      if (recall(frames[i], handovers)) continue;  // Another thread's is at least as fresh.
-      hashes_.store(frames[i], hashes[i]);
-      tags_.store(frames[i], uint64_t{store_.identity(frames[i]).generation} << 32 | handovers);
+    for (size_t i = 0; i < hashes.size();) {
+      Mutex& turn = turn_at(frames[i]);
+      const MutexLock lock(turn);
+      for (; i < hashes.size() && &turn_at(frames[i]) == &turn; ++i) {
+        if (recall(frames[i], handovers)) continue;  // Another thread's is at least as fresh.
+        hashes_.store(frames[i], hashes[i]);
+        tags_.store(frames[i], uint64_t{store_.identity(frames[i]).generation} << 32 | handovers);
+      }
     }
   }
 
  private:
+  Mutex& turn_at(FrameId frame) { return turns_[raw(frame) / kEntriesPerHold % turns_.size()]; }
+
   const FrameStore& store_;
-  Mutex writing_;
+  std::array<Mutex, 256> turns_;  // For writing.
   AtomicArray<FrameId> hashes_;
   AtomicArray<FrameId> tags_;  // The frame's generation, above the count of handovers.
 };

@@ -99,6 +99,10 @@ class Bases {
  public:
   explicit Bases(FrameStore& store) : store_(store) {}
 
+  // For each of the offer's templates in turn: pins its pages for as long as the host holds it, and
+  // gives their frames. It yields.
+  std::span<const FrameId> pin_if_held(const wire::Offer::Template& offered,
+                                       Environment& environment);
   // Once the shares have their frames. It adds frames for those that are only bases, says in
   // `accept` what it keeps, and yields. It holds frames_lock whenever it uses `shares`.
   using ShareFrames = absl::FunctionRef<FrameIdentity&(ShareId)>;
@@ -114,9 +118,7 @@ class Bases {
   uint64_t bytes_spared() const { return bytes_spared_; }
 
  private:
-  // These pin the next slice of a template's pages, and return what can then be kept of it.
-  wire::Accept::Bases pin_held(const wire::Offer::Template& offered, Pins& pins)
-      REQUIRES(frames_lock);
+  // Pins the next slice of a template's pages, and returns what can then be kept of it.
   wire::Accept::Bases pin_shares(const wire::Offer::Template& offered, ShareFrames shares,
                                  wire::Accept::Bases kept, Reservation& none, Pins& pins)
       REQUIRES(frames_lock);

@@ -95,7 +95,10 @@ Receiver::Receiver(Hypervisor& host, const Group& group, Reservation& reservatio
 
 wire::Accept Receiver::link() {
   wire::Accept accept;
+  uint64_t count = 0;
   for (const wire::Offer::Template& offered : offer_.templates()) {
+    const std::span<const FrameId> held = bases_.pin_if_held(offered, host_.environment());
+    const uint32_t to_place = to_place_.count();
     std::string& linked = *accept.add_linked() = make_bits(offered.pages());
     for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
       host_.environment().yield();
@@ -107,14 +110,17 @@ wire::Accept Receiver::link() {
         const bool mapped = get_bit(offered.mapped(), page);
         if (!mapped || frame != kZeroFrame) to_place_.erase(share);
         if (!mapped || frame == kZeroFrame) continue;
-        pins_.add(frame);
+        if (page >= held.size() || held[page] != frame) pins_.add(frame);
         shares_[ShareId{share}] = store_.identity(frame);
         arrived_shares_.insert(share);
         set_bit(linked, page);
+        ++count;
       }
     }
+    if (to_place - to_place_.count() < offered.pages() || held.empty())
+      arriving_.push_back(&offered);
   }
-  accept.mutable_capacity()->set_linked_frames(pins_.size());
+  accept.mutable_capacity()->set_linked_frames(count);
   return accept;
 }
 
@@ -536,7 +542,8 @@ void Receiver::index_templates() {
 }
 
 void Receiver::each_template_frame(absl::FunctionRef<void(TemplateIndex::Origin, FrameId)> visit) {
-  for (const wire::Offer::Template& offered : offer_.templates()) {
+  for (const wire::Offer::Template* const arriving : arriving_) {
+    const wire::Offer::Template& offered = *arriving;
     for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
       host_.environment().yield();
       const FramesLocked locked(store_);

@@ -40,7 +40,8 @@ class Receiver {
   // The offer must be valid. `group` may be filled in later, before the first Map.
   Receiver(Hypervisor& host, const Group& group, Reservation& reservation, wire::Offer offer);
 
-  // Finds the template frames that are here already. It yields.
+  // Finds the template frames that are here already. Those of held templates stay pinned until the
+  // bases are dropped. It yields.
   wire::Accept link();
   // Then this says whether the host could run the guests on the frames that they would get. It
   // releases the lock.
@@ -136,7 +137,8 @@ class Receiver {
   Status check(ShareId share) const REQUIRES(frames_lock);
   // The frame that each page of a Map shares, or kPrivatePage.
   Result<std::vector<FrameId>> decode(const wire::Map& map, uint32_t pages) const;
-  // Visits each share that is a template's page, and still has the frame that it was given.
+  // Visits each share that is an arriving template's page, and still has the frame that it was
+  // given.
   void each_template_frame(absl::FunctionRef<void(TemplateIndex::Origin, FrameId)> visit);
   bool only_pinned(GuestIndex guest, std::span<const PageNumber> pages) const;
   void protect_slice(GuestIndex guest);
@@ -163,7 +165,8 @@ class Receiver {
   const std::span<const FrameIdentity> placed_ = shares_.slots();
   Bitmap arrived_shares_ GUARDED_BY(frames_lock);
   Bitmap to_place_;
-  std::optional<ShareLayout> layout_;  // If the order of the frames matters.
+  std::vector<const wire::Offer::Template*> arriving_;  // Those that are not here whole.
+  std::optional<ShareLayout> layout_;                   // If the order of the frames matters.
   Pins pins_{store_};
   Bases bases_{store_};
   // Shared to make pages present. Held alone from finding a running guest's page absent to

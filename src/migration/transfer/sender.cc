@@ -104,19 +104,22 @@ Result<Bitmap> Sender::shares_to_send(const wire::Accept& accept) const {
   }();
   if (accept.linked_size() != std::ssize(templates))
     return protocol_error("wrong templates linked");
-  Bitmap unsent(numbers);
-  for (uint32_t share = 0; share < numbers;) {
-    const FramesLocked locked(store_);
-    for (const uint32_t end = std::min(share + kEntriesPerHold, numbers); share < end; ++share) {
-      if (shares_.frame(ShareId{share})) unsent.insert(share);
+  Bitmap unsent = Bitmap::full(numbers);
+  for (int i = 0; i < accept.linked_size(); ++i) {
+    const std::string& linked = accept.linked(i);
+    const auto [first, pages] = std::pair(templates[i].first_share(), templates[i].pages());
+    if (!fits_bits(linked, pages)) return protocol_error("wrong pages linked");
+    for (uint32_t page = 0; page < pages; ++page) {
+      if (get_bit(linked, page)) unsent.erase(first + page);
     }
   }
-  for (int i = 0; i < accept.linked_size(); ++i) {
-    if (!fits_bits(accept.linked(i), templates[i].pages()))
-      return protocol_error("wrong pages linked");
-    for (uint32_t page = 0; page < templates[i].pages(); ++page) {
-      if (get_bit(accept.linked(i), page)) unsent.erase(templates[i].first_share() + page);
+  for (std::optional<uint32_t> next = unsent.next(0); next;) {
+    const FramesLocked locked(store_);
+    const uint32_t end = std::min(*next + kEntriesPerHold, numbers);
+    for (uint32_t share = *next; share < end; ++share) {
+      if (!shares_.frame(ShareId{share})) unsent.erase(share);
     }
+    next = unsent.next(end);
   }
   return unsent;
 }

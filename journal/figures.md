@@ -1,6 +1,6 @@
 # The figures of older commits
 
-The last three sections compare [ebef43e with e3a8a32](#ebef43e-against-e3a8a32), [97f4d6ed with f4877fe](#97f4d6ed-against-f4877fe), and [f78232a5 with f4877fe](#f78232a5-against-f4877fe).
+The last section has [the fast cases at bcc4ce99](#the-fast-cases-at-bcc4ce99). Three others compare [ebef43e with e3a8a32](#ebef43e-against-e3a8a32), [97f4d6ed with f4877fe](#97f4d6ed-against-f4877fe), and [f78232a5 with f4877fe](#f78232a5-against-f4877fe).
 The others go up to f97549e, and were measured before recall, suspension and the planner that measures the way back.
 [bench/README.md](../bench/README.md) has the present figures, and explains the terms and the machine. A cell is
 the range of three runs unless its table says otherwise, and bold misses its goal in at least one run.
@@ -375,3 +375,26 @@ These figures of a28dbfc4 (the first three rows) and 97f4d6ed were the benchmark
 | `sandboxes`: 1,000 forks, 3.5 GiB, 25 Gbit/s, floor 1.26 s | **3.68–7.95** | 3 s | **43–160** | **89.3–98.7** (95) | 2.2–3.0 | 3.2–4.6 | 0.02–7.6 |
 | `dense`: 100 guests, 17.5 GiB, 100 Gbit/s, floor 1.58 s | **11.8–23.7**, or 7.4–9.9 times bare | 1.4 times bare | **64–193** | 82.8–95.7 (80) | 2.7–4.6 | 4.2–4.7 | 0.02–11.7 |
 | `dense` with `--rtt 0ms` | **5.16–13.2**, or 3.3–4.1 times bare | 1.4 times bare | **98–375** | **75.2–89.3** (80) | 4.1–8.3 | 6.3–8.6 | 0.04–8.6 |
+
+## The fast cases at bcc4ce99
+
+The machine and the method are those of [bench/README.md](../bench/README.md#the-figures).
+
+| case | is | runs | seconds | over limit or floor | goal | worst stall, ms | work kept, % | processor seconds a GiB, source + destination |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fast` | `lumenfield` 3/4, 53.8 GiB, unshaped | 3 | 8.3–9.4 | **1.62–1.77** | 1.4 | **56–69** | 98.7–99.3 | 1.8–1.9 + 1.9–2.1 |
+| `fast-1/4` | the same at 1/4, 17.9 GiB | 3 | 2.96–3.19 | **1.71–1.85** | 1.4 | 33–46 | 99.4–99.6 | 1.8–2.0 + 1.9–2.0 |
+| | *beside it:* release 0.2.0 | 3 | 5.30–5.40 | | | 23–31 | 99.8–99.9 | 2.5–2.6 + 2.5 |
+| `fast-dense` | `dense` 1/16, 17.5 GiB, unshaped | 3 | 3.66–3.92 | **2.25–2.42** | 1.5 | **90–100** | 88.1–89.4 | 2.0–2.2 + 2.1–2.2 |
+| `unshaped` | `uniform` 1/16, 4.5 GiB, no TLS | 3 | **0.72–0.76** | 1.60–1.95 | half of QEMU's time | **22–56** | 95.0–98.5 | 1.5–1.6 + 1.4 |
+| | *beside it:* stock QEMU 7.2, 4 guests at once with 16 connections each | 3 | 1.17–1.19 | | | a pause of 33–38 | | |
+| | *beside it:* release 0.2.0 | 3 | 1.39–1.45 | | | 16–17 | 98.2–99.6 | 2.0–2.1 + 1.8–2.1 |
+| `linked` | 40 guests of 4 GiB, from templates that both hosts hold | 3 | **1.65–1.79** | | 1 s | 22–32 | 100 | |
+| `25g` | `lumenfield` 1/4 at 25 Gbit/s | 2 | 6.84–6.88 | **1.059–1.065** | 1.05 | 28–34 | 99.9–100 | 2.3–2.5 + 2.0–2.1 |
+| `sandboxes` | 1,000 forks at 1/16 and 25 Gbit/s, `--rtt 0ms` | 2 | 2.22–2.29 | **1.77–1.82** | 1.5 | **80–106** | 86.6–87.1 | 3.4–3.6 + 3.2–3.4 |
+| `10g` | `lumenfield` 1/4 at 10 Gbit/s | 1 | 16.55 | 1.025 | 1.03 | 20 | 100 | 2.4 + 2.1 |
+| `lumenfield` | at 1/16 and 1 Gbit/s, on 0.71 + 0.66 cores | 1 | 41.4 | **1.025** | 1.02 | 21 | 100 | 6.6 + 6.1 |
+| `touching` | at 1/16 and 1 Gbit/s, whose pages go as differences | 1 | 7.71 | 0.66 | | **58** | 98.1 | 8.3 + 6.2 |
+
+The last three cases ran side by side. Four further runs are not in the table, because the machine's own host took 12 to 17 of its cores away during them.
+They took 1.34 (`25g`), 1.14 (`10g`), 1.32 (`lumenfield`) and 1.49 (`touching`) times the floor, with stalls of 86 to 231 ms.

@@ -58,7 +58,7 @@ Guests of one template all queued to enter the same shares, so each survey now b
 
 ## The product as it is
 
-[bench/README.md](../bench/README.md#the-figures) has bcc4ce99, which is the planner of c879a32b merged with 62736001, and throwaway scripts. It took 2.96 to 3.19 s where 7906e56e took 3.4 to 3.7.
+[figures.md](figures.md#the-fast-cases-at-bcc4ce99) has bcc4ce99, which is the planner of c879a32b merged with 62736001, and throwaway scripts. It took 2.96 to 3.19 s where 7906e56e took 3.4 to 3.7.
 It was admitted after 0.17 to 0.19 s, against 0.22 before the changes to the start, and at 3/4 after 0.42 to 0.48 s against 0.56 to 0.69. Those two changes were timed only together.
 
 **It is slower than the second step's 2.87 s, and we do not know why.** The destination took 1.9 to 2.0 processor seconds a GiB, against 1.68. This was another machine of the same kind, and a build without the longer queue or Intel's cipher, but with other work merged.

@@ -95,3 +95,27 @@ This is `lumenfield` at 3/4 (53.8 GiB) again, unshaped, with TLS, on the same ki
 
 That is 1.6 to 1.8 times the limit, where the goal is 1.4, and **the worst stall is still over its 50 ms in every run.** There is no long tail: the last VM only waited for its turn.
 The hosts now mostly compute, so what is left is to give them less to do. [streams-without-locks.md](streams-without-locks.md#what-stands-in-the-way) says what that could be.
+
+## The fourth table, of 17d6bddd
+
+This is the same case on another machine of that kind. All three runs were verified.
+
+| | first run | second | third |
+| --- | --- | --- | --- |
+| **Took** | **12.14** | **11.57** | **10.51** |
+| **The limit** | 6.60 | 6.23 | 5.38 |
+| Cores that the machine's host took away | 3.6 | 1.8 | 0.2 |
+| Admitted; 1% of the bytes sent | 0.58; 0.98 | 0.54; 0.86 | 0.53; 0.86 |
+| Half, 90% and all of the bytes | 6.4, 10.8, 12.0 | 5.9, 10.1, 11.2 | 5.5, 9.3, 10.3 |
+| Half, 90% and all of the VMs handed over | 7.0, 10.9, 12.0 | 6.4, 10.2, 11.3 | 6.0, 9.4, 10.3 |
+| Half, 90% and all of the VMs verified | 7.2, 11.9, 12.1 | 6.6, 11.1, 11.5 | 7.7, 10.3, 10.5 |
+| Up to the 90%: cores of the two agents | 9.8 + 9.3 | 10.7 + 10.3 | 11.3 + 11.2 |
+| Of those, in the kernel | 2.8 + 4.2 | 3.0 + 4.7 | 3.1 + 5.1 |
+| Their threads that waited for a core; idle cores | 11.8; 8.1 | 11.8; 7.1 | 12.2; 6.1 |
+| The link, Gbit/s. The disks moved next to nothing. | 38.8 | 41.5 | 44.9 |
+| The mean VM waited for its turn, was copied, and ran unverified | 6.9, 0.25, 1.2 | 6.5, 0.21, 1.1 | 5.9, 0.21, 1.0 |
+| Processor seconds a GiB, source + destination | 2.21 + 2.08 | 2.28 + 2.18 | 2.21 + 2.17 |
+| Replies: typical, slowest 1%, worst, ms | 0.49, 28, 81 | 0.45, 24, 109 | 0.38, 25, 104 |
+
+That is 1.84 to 1.95 times the limit, and **worse than the third table.** The two commits did not take turns on one machine, so we do not know whether the machine or the code is to blame.
+The streams and the audit have hardly changed between them. There is no long tail: the last VM only waited for its turn. [profile-of-a-fast-drain.md](profile-of-a-fast-drain.md) goes on from here.

@@ -69,3 +69,14 @@ The audit pins shared frames without `frames_lock`, and remembers their hashes u
 6. At 1 Gbit/s, in a profile on a busy machine, about two thirds of the agents' time went on lent guests and their checkpoints. Nothing was done about that.
 
 Two earlier attempts at these runs gave next to nothing, because of scripts that had not been tried.
+
+## By turns with bcc4ce99
+
+The figures of 17d6bddd looked worse than those of bcc4ce99, which came from another machine. So bcc4ce99 and d3b5dc6d took turns on one quiet machine of 32 AMD cores, unshaped and with TLS. All twelve drains were verified, and show no regression. Lumenfield at 3/4 was not among them.
+
+| | bcc4ce99, seconds | d3b5dc6d, seconds | worst stalls, ms |
+| --- | --- | --- | --- |
+| `dense` 1/16, `--rtt 0ms` | 5.10, 3.81, 3.82 | 3.83, 3.72, 3.77 | 85 to 137, and 92 to 111 |
+| `lumenfield` 1/4 | 3.11, 3.05, 3.11 | 3.07, 3.02, 3.32 | 33 to 43, and 33 to 41 |
+
+The machine's host took 4.9 cores from the run of 5.10 s, and 1.4 from that of 3.32 s.

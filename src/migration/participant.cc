@@ -25,6 +25,7 @@ bool Participant::produce(Lane lane, Message& message) {
     message.clear();
     if (produce_more(lane, message)) {
       checkpoints_turn_bytes_ = message.wire_bytes();
+      message.can_gather = false;  // The digests would wait for the pause.
       bytes_sent_ += message.own_bytes();
       return true;
     }

@@ -15,6 +15,9 @@ static_assert(Audit::kBlockPages % kWordPages == 0);
 constexpr uint32_t kHashesPerSweep = 2048;
 constexpr uint32_t kMostPagesPerSweep = 16 * kSliceEntries;
 
+// These keep up with any link. More come in bursts, and take the processors that replies need.
+constexpr uint32_t kMostSweepsBesideCopy = 4;
+
 uint64_t bit_of(PageNumber page) { return uint64_t{1} << raw(page) % kWordPages; }
 
 // Of the pages from `first_page` on that have a bit in `pages`.
@@ -172,6 +175,7 @@ std::optional<GuestIndex> Audit::next_guest() {
 std::optional<GuestIndex> Audit::sweep_some(Swept swept) {
   const std::optional<GuestIndex> guest = next_guest();
   if (!guest || (sweeping_ > 0 && !wants_more_threads())) return std::nullopt;
+  if (sweeping_ >= kMostSweepsBesideCopy && begun_ < guests_.size()) return std::nullopt;
   Sweep sweep = claim(*guest);
   ++sweeping_;
   host_.environment().concurrently([&] {

@@ -18,6 +18,8 @@ namespace {
 // small messages, and a larger payload passes it by.
 constexpr long kTlsBufferBytes = 264 << 10;
 constexpr long kPlainBufferBytes = 32 << 10;
+// Four records. More would save system calls, but cost more than that in the processor's cache.
+constexpr long kTlsReadBytes = 66 << 10;
 constexpr size_t kBufferGrowth = 2;  // A buffer may take this many times what it was asked for.
 
 constexpr uint32_t kCompressed = 1U << 31;
@@ -145,7 +147,7 @@ Result<std::optional<Duration>> Stream::await_arrival() {
 void Stream::read_in_bulk() {
   if (session_ == nullptr) return;
   BIO* const buffer = BIO_new(BIO_f_buffer());
-  BIO_set_read_buffer_size(buffer, kTlsBufferBytes);
+  BIO_set_read_buffer_size(buffer, kTlsReadBytes);
   SSL_set_read_ahead(session_, 0);
   SSL_set0_rbio(session_, BIO_push(buffer, BIO_new_socket(fd(), BIO_NOCLOSE)));
 }

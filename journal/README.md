@@ -113,7 +113,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | [slow-hosts.md](slow-hosts.md) | Three ways in which the planner took something else for a slow link, and 4,000 guests |
 | [four-thousand.md](four-thousand.md) | Where 4,000 guests spend their time, and the default on mixed hosts |
 | [streams.md](streams.md) | Streams without the host's lock |
-| [profile-of-a-fast-drain.md](profile-of-a-fast-drain.md) | Where a fast drain's processors, stalls and idle start go, and what to try next |
+| [profile-of-a-fast-drain.md](profile-of-a-fast-drain.md) | Where a fast drain's processors, stalls and idle start go |
+| [last-gains-on-a-fast-link.md](last-gains-on-a-fast-link.md) | Digests that waited, a buffer too large for the cache, and what stands in the way of each goal for speed |
 | [streams-without-locks.md](streams-without-locks.md) | Pins and first landings without a lock, huge pages in runs, and why streams own no blocks |
 | [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |

@@ -39,7 +39,7 @@ The source's thread for that lane computed for only half of the drain, so it may
 | `--max-stall 20ms` | 4.51 | 1.68 | 97 | 156 | 83 |
 | **6 workers on each host, and not 16** | **3.74** | 1.65 | **56** | **14** | 89 |
 
-Fewer workers were the best in both time and stall, and took 2.0 + 2.0 processor seconds a GiB. That was not taken: it is one run, and `linked` needs all 16 for its audit.
+Fewer workers were the best in both time and stall, and took 2.0 + 2.0 processor seconds a GiB. That was one run, and [a second did not bear it out](last-gains-on-a-fast-link.md#what-gained-nothing).
 
 ## The start
 
@@ -51,24 +51,13 @@ Fewer workers were the best in both time and stall, and took 2.0 + 2.0 processor
 | `linked` | 398 | 544 | 569 | 880 | 1,418 | 1,520 |
 | `linked`, with no profile and no cores stolen | 304 | 399 | 420 | 682 | 1,124 | 1,543 |
 
-In `linked` the survey (`ShareMap::enrol`) and the tables (`AddressSpace::lay_out`) each use about three cores, and the audit uses 24. We do not know why the second run waited 0.4 s after the destination's audit.
+In `linked` the survey (`ShareMap::enrol`) and the tables (`AddressSpace::lay_out`) each use about three cores, and the audit uses 24. The second run waited 0.4 s after the destination's audit, [for its digests](last-gains-on-a-fast-link.md#digests-waited-for-a-pause).
 
 ## Held templates are pinned once
 
 A destination pinned each frame of a template that it holds twice, to link it and as a base for differences, and dropped the first pins before any guest could be handed over.
 Now the pins of the bases serve both, and a template that is there whole is neither claimed nor indexed again. The source looks only at the shares that are not linked.
 The audit pins shared frames without `frames_lock`, and remembers their hashes under one of 256 locks. These were timed only together, by turns: `linked` took 1.51 and 1.54 s, against 1.84 and 1.71.
-
-## What to try next
-
-1. Time bcc4ce99 and 17d6bddd by turns, since [the fourth table](where-the-time-goes.md#the-fourth-table-of-17d6bddd) is worse than the third.
-2. Let only about six threads sweep while pages are still being sent (`Audit::wants_more_threads`). If the stall is still over 50 ms, give the way back several lanes.
-3. Take the survey's numbering of a template's frames, and the writing of new tables, out from under `frames_lock`. That is up to 0.5 s of `linked`, and most of the idle start.
-4. 428bb6ca has switches that were not timed: smaller buffers around TLS (`RBUF`, `WBUF`), and hashing shared frames only once (`SHARES`).
-5. An upload and a dump need [several connections](template-speed.md#the-file-is-written-beside-the-import).
-6. At 1 Gbit/s, in a profile on a busy machine, about two thirds of the agents' time went on lent guests and their checkpoints. Nothing was done about that.
-
-Two earlier attempts at these runs gave next to nothing, because of scripts that had not been tried.
 
 ## By turns with bcc4ce99
 
@@ -80,3 +69,5 @@ The figures of 17d6bddd looked worse than those of bcc4ce99, which came from ano
 | `lumenfield` 1/4 | 3.11, 3.05, 3.11 | 3.07, 3.02, 3.32 | 33 to 43, and 33 to 41 |
 
 The machine's host took 4.9 cores from the run of 5.10 s, and 1.4 from that of 3.32 s.
+
+Two earlier attempts at these runs gave next to nothing, because of scripts that had not been tried. [last-gains-on-a-fast-link.md](last-gains-on-a-fast-link.md) goes on from here.

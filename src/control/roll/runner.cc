@@ -12,10 +12,7 @@
 #include "base/process.h"
 #include "base/random.h"
 #include "base/threads.h"
-#include "control/client/hosts.h"
-#include "control/client/parallel.h"
 #include "control/placement/outages.h"
-#include "control/placement/polling.h"
 #include "control/roll/cordon.h"
 #include "control/roll/doubling_store.h"
 #include "control/roll/fleet_view.h"
@@ -24,8 +21,8 @@
 #include "control/roll/roll_store.h"
 #include "control/roll/schedule.h"
 #include "control/roll/standby.h"
+#include "control/roll/step_work.h"
 #include "control/roll/stocking.h"
-#include "control/roll/window.h"
 
 namespace caravan {
 namespace {
@@ -44,34 +41,6 @@ std::string runner_name() {
   std::array<char, 256> machine{};
   ::gethostname(machine.data(), machine.size() - 1);
   return fmt::format("{}:{}:{:08x}", machine.data(), ::getpid(), fresh_seed() >> 32);
-}
-
-// The hook may reboot the host, and what was `seen` of it is what its return is held against.
-Status check_ready_for_hook(const std::string& name, const std::vector<api::Host>& seen) {
-  const auto host = std::ranges::find(seen, name, &api::Host::name);
-  if (host == seen.end() || host->state() == api::Host::UNREACHABLE)
-    return error(Code::kUnavailable, "it is unreachable");
-  for (const api::Template& image : host->templates()) {
-    if (image.held() && !image.on_disk())
-      return error(Code::kFailedPrecondition, "template {}: {}", image.name(), image.problem());
-  }
-  return ok();
-}
-
-// An agent does not know which names are conflicted.
-Status mark_conflicts(const Client& client, std::vector<api::Host>& seen) {
-  ASSIGN_OR_RETURN(const auto conflicted, client.registry().conflicted_templates());
-  for (api::Host& host : seen) {
-    for (api::Template& image : *host.mutable_templates())
-      image.set_conflicted(std::ranges::count(conflicted, image.name()) > 0);
-  }
-  return ok();
-}
-
-bool is_open_now(const std::string& window) {
-  const Result<Window> parsed = Window::parse(window);
-  const int64_t now_ms = unix_ms();
-  return parsed.ok() && parsed->opens_at(now_ms) == now_ms;
 }
 
 // One process's term as the runner. Each host that is under way has a thread for its task; all
@@ -99,18 +68,6 @@ class Runner {
   }
 
  private:
-  struct Ending {
-    RollHost::Step step;
-    Status result;
-    std::vector<api::Host> seen;  // Its host and the other ends of its moves, afterwards.
-    std::vector<std::string> hook_output;
-    int64_t hook_began_ms = 0;
-    int64_t hook_ended_ms = 0;
-    bool put_off = false;
-    std::string earlier_hook;                   // Why none was run, if one may still be running.
-    std::optional<api::RollOptions> judged_by;  // Of a return: the options as they then were.
-  };
-
   // Returns whether there is more to do.
   Result<bool> step() {
     RETURN_IF_ERROR(catch_up());
@@ -126,7 +83,7 @@ class Runner {
                                                          : Directive::kGoOn;
     MutexLock lock(mutex_);
     roll_options_ = roll.options();
-    const std::map<std::string, Ending> endings(
+    const std::map<std::string, StepEnding> endings(
         endings_.begin(), std::ranges::next(endings_.begin(), kMostTurnsAtOnce, endings_.end()));
     lock.unlock();
 
@@ -204,7 +161,7 @@ class Runner {
                  roll.id());
   }
 
-  api::Roll decide(const std::map<std::string, Ending>& endings, bool leaving) {
+  api::Roll decide(const std::map<std::string, StepEnding>& endings, bool leaving) {
     api::Roll next = stored_.roll;
     if (next.runner() != name_) {
       take_over(next, name_);
@@ -310,115 +267,17 @@ class Runner {
           while (stocking && !stocking->over() && directive_ == Directive::kGoOn)
             std::this_thread::sleep_for(10ms);
           stocking.reset();
-          // The write that began the host may have been held up for any length of time.
-          Ending ending = fresh && !is_open_now(task.options().window())
-                              ? Ending{.step = task.host.step(), .put_off = true}
-                          : task.host.step() == RollHost::SERVICING ? service(task, emptied)
-                          : is_moving(task.host) ? despite_outages([&] { return perform(task); })
-                                                 : perform(task);
+          StepEnding ending = work_.do_step(task, emptied, fresh);
           const MutexLock lock(mutex_);
           endings_[task.host.name()] = std::move(ending);
           ended_.signal();
         });
   }
 
-  // A failure for which a silent registry may be to blame is not the host's, so the work is done
-  // again once that answers. How a migration has ended is known in any case.
-  Ending despite_outages(const std::function<Ending()>& work) const {
-    while (true) {
-      const uint64_t silences = outages_.silences();
-      Ending ending = work();
-      if (ending.result.ok() || absl::IsAborted(ending.result) || absl::IsDataLoss(ending.result))
-        return ending;
-      for (Poll poll; directive_ == Directive::kGoOn; poll.pause()) {
-        if (!absl::IsUnavailable(read_roll_head(client_.store(), options_.roll.id()).status()))
-          break;
-      }
-      if (outages_.silences() == silences || directive_ != Directive::kGoOn) return ending;
-    }
-  }
-
-  // etcd's word is not enough for a hook, which may reboot its host.
-  Ending service(const HostTask& task, bool emptied) const {
-    const std::string& host = task.host.name();
-    constexpr RollHost::Step kStep = RollHost::SERVICING;
-    if (!options_.hook) return {kStep, error(Code::kCancelled, "the roll was cancelled")};
-    if (!emptied) {
-      return {kStep, error(Code::kDataLoss,
-                           "etcd says that it is drained, but this runner did not drain it")};
-    }
-    Result<std::string> earlier;
-    const Ending cleared = despite_outages([&] {
-      earlier = task.clear_for_hook();
-      return Ending{RollHost::DRAINING, earlier.status()};
-    });
-    if (!earlier.ok()) return cleared;
-    if (!earlier->empty()) return {.step = kStep, .earlier_hook = *earlier};
-    const int64_t began_ms = unix_ms();
-    auto [result, lines] = run_hook(
-        *options_.hook, host, [&] { return hook_timeout(task.options()); },
-        [&](const std::string& line) { options_.log.quote_hook(host, line); });
-    const int64_t ended_ms = unix_ms();
-    // A reboot that it has ordered is a part of it, so the host then notes its end on its return.
-    const bool goes_on =
-        result.ok() ? task.options().expect_restart() : absl::IsDeadlineExceeded(result);
-    if (!goes_on) task.end_hook();
-    return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
-  }
-
-  // An operator who has accepted a host has checked it.
-  Ending await_return(const HostTask& task) const {
-    Ending ending{RollHost::RETURNING};
-    HostTask noting = task;
-    noting.options = [&] { return ending.judged_by.emplace(task.options()); };
-    ending.result = noting.await_return();
-    if (!ending.result.ok() || task.options().check().empty() ||
-        task.host.hook_ended_unix_ms() == 0)
-      return ending;
-    if (options_.check.empty())
-      return {ending.step, error(Code::kCancelled, "its check was not run")};
-    const std::string& host = task.host.name();
-    auto [result, lines] = run_hook(
-        options_.check, host, [&] { return hook_timeout(task.options()); },
-        [&](const std::string& line) { options_.log.quote_hook(host, line); });
-    if (result.ok()) return ending;
-    ending.result = error(Code::kFailedPrecondition, "it is back, but has failed its check: {}",
-                          message_of(result));
-    ending.hook_output = std::move(lines);
-    return ending;
-  }
-
-  Ending perform(const HostTask& task) const {
-    const RollHost& host = task.host;
-    // Kept so that all of the task's calls share a connection.
-    const Result<AgentClient> agent = client_.agent(host.name());
-    const bool draining = host.step() == RollHost::DRAINING;
-    std::vector involved = {host.name()};
-    if (host.step() == RollHost::REFILLING) involved.push_back(host.refill_source());
-    Ending ending = is_moving(host)
-                        ? Ending{host.step(), draining ? task.empty_host() : task.refill()}
-                        : await_return(task);
-    if (draining && ending.result.ok() && task.options().expect_restart())
-      ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
-    // Placement may have chosen it.
-    if (draining) involved.push_back(host.destination());
-    if (draining && host.destination().empty())
-      std::ranges::copy(task.moves.destinations(), std::back_inserter(involved));
-    for (const std::string& name : involved) {
-      if (name.empty()) continue;
-      if (Result<api::Host> seen = show_host(client_, name); seen.ok())
-        ending.seen.push_back(*std::move(seen));
-    }
-    if (draining && ending.result.ok() && !task.options().exec().empty()) {
-      ending.result = check_ready_for_hook(host.name(), ending.seen);
-      ending.result.Update(mark_conflicts(client_, ending.seen));
-    }
-    return ending;
-  }
-
   const OutageCounter outages_;
   const Client& client_ = outages_.client();
   const RunnerOptions& options_;
+  const StepWork work_{outages_, options_};
   const std::string name_ = runner_name();
   const std::string plan_ = plan_of(options_.roll);
   bool in_charge_ = false;
@@ -432,9 +291,9 @@ class Runner {
   std::atomic<Directive> directive_ = Directive::kGoOn;
   Notifier ended_;
   Mutex mutex_;
-  api::RollOptions roll_options_ GUARDED_BY(mutex_);          // Where all tasks read them.
-  std::map<std::string, Ending> endings_ GUARDED_BY(mutex_);  // Kept until they are stored.
-  std::map<std::string, RollMoves> moves_;                    // Of each of the tasks.
+  api::RollOptions roll_options_ GUARDED_BY(mutex_);              // Where all tasks read them.
+  std::map<std::string, StepEnding> endings_ GUARDED_BY(mutex_);  // Kept until they are stored.
+  std::map<std::string, RollMoves> moves_;                        // Of each of the tasks.
   std::map<std::string, std::jthread> tasks_;
 };
 

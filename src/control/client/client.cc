@@ -18,22 +18,32 @@ class Client::Channels {
  public:
   std::shared_ptr<grpc::Channel> to(const Security& security, const std::string& host,
                                     const std::string& address) {
-    const MutexLock lock(mutex_);
+    MutexLock lock(mutex_);
     const auto latest = security ? security->credentials() : nullptr;
     if (std::exchange(credentials_, latest) != latest) in_use_.clear();
     // Only a handshake checks the agent's certificate.
     const std::string revoked = security ? security->revocations().pem : "";
     if (std::exchange(revoked_, revoked) != revoked) in_use_.clear();
+    if (auto known = find(host, address)) return known;
+
+    lock.unlock();  // Making one takes milliseconds, and a roll has a thousand threads here.
+    std::shared_ptr<grpc::Channel> made = channel_to_agent(security, host, address);
+    lock.lock();
+    if (credentials_ != latest || revoked_ != revoked) return made;
+    if (auto known = find(host, address)) return known;
     std::erase_if(in_use_, [](const auto& entry) { return entry.second.expired(); });
-    std::weak_ptr<grpc::Channel>& known = in_use_[{host, address}];
-    std::shared_ptr<grpc::Channel> channel = known.lock();
-    // One that has failed would refuse calls until its next try, though the agent may be back.
-    if (!channel || channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE)
-      known = channel = channel_to_agent(security, host, address);
-    return channel;
+    in_use_[{host, address}] = made;
+    return made;
   }
 
  private:
+  // One that has failed would refuse calls until its next try, though the agent may be back.
+  std::shared_ptr<grpc::Channel> find(const std::string& host, const std::string& address)
+      REQUIRES(mutex_) {
+    std::shared_ptr<grpc::Channel> known = in_use_[{host, address}].lock();
+    return known && known->GetState(false) != GRPC_CHANNEL_TRANSIENT_FAILURE ? known : nullptr;
+  }
+
   Mutex mutex_;
   std::shared_ptr<const Credentials> credentials_ GUARDED_BY(mutex_);
   std::string revoked_ GUARDED_BY(mutex_);

@@ -57,8 +57,7 @@ Result<Remains> look_under_cordon(const Client& client, const AgentClient& agent
   if (client.is_direct()) return look_for_remains(client, agent, moved, keeps_disk);
   const std::string& host = agent.host();
   const Client ahead =
-      client.reading_ahead({KeyRange::only(keys::cordoned(host)), KeyRange::under(keys::open(host)),
-                            KeyRange::under(keys::vm_on(host)), KeyRange::under(keys::moving())});
+      client.reading_ahead(with_keys_of_vms_at(host, {KeyRange::only(keys::cordoned(host))}));
   const Result<Cordon> found = read_cordon(ahead.store(), host);
   const Status taken =
       found.ok() && *found != Cordon::kOfAnOperator ? take_cordon(ahead, host) : found.status();

@@ -6,6 +6,7 @@
 
 #include "control/client/migrations.h"
 #include "control/client/sightings.h"
+#include "registry/records/keys.h"
 
 namespace caravan {
 namespace {
@@ -111,6 +112,12 @@ Result<Remains> look_once(const Client& client, const AgentClient& agent,
 }
 
 }  // namespace
+
+std::vector<KeyRange> with_keys_of_vms_at(const std::string& host, std::vector<KeyRange> ranges) {
+  for (const std::string& prefix : {keys::open(host), keys::vm_on(host), keys::moving()})
+    ranges.push_back(KeyRange::under(prefix));
+  return ranges;
+}
 
 Result<std::vector<std::string>> migrations_bound_for(const Client& client,
                                                       const std::string& host) {

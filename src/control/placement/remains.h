@@ -21,6 +21,10 @@ struct Remains {
   bool empty = false;
 };
 
+// Adds the keys that tell which VMs the host has, or is about to get, for `Client::reading_ahead`.
+std::vector<KeyRange> with_keys_of_vms_at(const std::string& host,
+                                          std::vector<KeyRange> ranges = {});
+
 // The ids of those that may yet bring it VMs.
 Result<std::vector<std::string>> migrations_bound_for(const Client& client,
                                                       const std::string& host);

@@ -7,6 +7,7 @@
 #include "control/client/hosts.h"
 #include "control/client/sightings.h"
 #include "control/client/vms.h"
+#include "control/placement/remains.h"
 #include "control/placement/rule_store.h"
 #include "control/placement/site.h"
 #include "plan/placement.h"
@@ -195,7 +196,8 @@ Result<Doublings> look_up(const Client& client, const Notes& notes) {
 
 Status note_doubling(const Client& client, const std::string& roll, const std::string& source,
                      const std::string& destination) {
-  ASSIGN_OR_RETURN(Records found, vms_on_or_bound_for(client.registry(), destination));
+  const Client ahead = client.reading_ahead(with_keys_of_vms_at(destination));
+  ASSIGN_OR_RETURN(Records found, vms_on_or_bound_for(ahead.registry(), destination));
   if (found.empty()) return ok();
   ASSIGN_OR_RETURN(const Records brought, client.registry().vms_on(source));
   RETURN_IF_ERROR(drop_forerunners(client.registry(), brought, found));

@@ -117,6 +117,12 @@ Status resume_saved(const AgentClient& agent) {
   return saved.empty() ? ok() : agent.resume_saves(saved, /*force=*/false).status();
 }
 
+HostTask HostTask::reading_ahead(std::vector<KeyRange> ranges) const {
+  HostTask ahead = *this;
+  ahead.client = client.reading_ahead(std::move(ranges));
+  return ahead;
+}
+
 // The roll's hosts were chosen by the labels in etcd, which others than the host can write.
 Status HostTask::check_selected() const {
   // A hook that has run may have changed them.
@@ -130,15 +136,19 @@ Status HostTask::check_selected() const {
 // The cordon keeps the host empty, so that is looked at last. If the look took long, this process
 // may have stood still in it for long enough to be replaced.
 Result<std::string> HostTask::clear_for_hook() const {
-  RETURN_IF_ERROR(check_empty());
-  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
+  ASSIGN_OR_RETURN(const AgentClient agent, check_empty());
   // The host may be the first to show that etcd has lost data, so the checks come after this.
   RETURN_IF_ERROR(agent.note_hook(roll, /*running=*/true));
   const auto look = [&]() -> Result<std::string> {
-    RETURN_IF_ERROR(check_held(client.store(), host.name(), roll));
-    RETURN_IF_ERROR(check_nobody_awaited(client.store(), "begin a hook"));
-    RETURN_IF_ERROR(check_in_charge());
-    return find_forgotten_hook();
+    std::vector<KeyRange> ranges = keys_of_head(roll);
+    ranges.insert(ranges.end(),
+                  {KeyRange::only(keys::held(host.name())), KeyRange::under(keys::awaited()),
+                   KeyRange::only(keys::forgotten_hook(host.name()))});
+    const HostTask ahead = reading_ahead(std::move(ranges));
+    RETURN_IF_ERROR(check_held(ahead.client.store(), host.name(), roll));
+    RETURN_IF_ERROR(check_nobody_awaited(ahead.client.store(), "begin a hook"));
+    RETURN_IF_ERROR(ahead.check_in_charge());
+    return ahead.find_forgotten_hook();
   };
   for (Poll poll;; poll.pause()) {
     const Instant began = Clock::now();
@@ -163,10 +173,12 @@ Result<std::string> HostTask::find_forgotten_hook() const {
 }
 
 // The host goes first, since it may be about to tell the registry of the hook.
-void HostTask::end_hook() const {
-  if (const Result<AgentClient> agent = client.agent(host.name()); agent.ok())
-    agent->note_hook(roll, /*running=*/false).IgnoreError();
+void HostTask::end_hook(const std::optional<AgentClient>& agent) const {
+  if (agent) agent->note_hook(roll, /*running=*/false).IgnoreError();
+  // There seldom is such a note, and a read costs far less than a write.
   const std::string key = keys::forgotten_hook(host.name());
+  const Result<Snapshot> found = client.store().read({KeyRange::only(key)});
+  if (found.ok() && !found->has(key, roll)) return;
   client.store().transact({{Condition::equals(key, roll)}, {Write::erase(key)}}).IgnoreError();
 }
 
@@ -178,17 +190,23 @@ void HostTask::note_return(const AgentClient& agent) const {
 }
 
 Status HostTask::empty_host() const {
-  ASSIGN_OR_RETURN(const uint32_t vms, count_vms_when_quiet());
+  RETURN_IF_ERROR(await_quiet());
+  ASSIGN_OR_RETURN(const uint32_t vms, count_vms());
   RETURN_IF_ERROR(check_selected());
   if (vms > 0) RETURN_IF_ERROR(drain());
-  return check_empty();
+  return check_empty().status();
 }
 
-Status HostTask::check_empty() const {
-  RETURN_IF_ERROR(count_vms_when_quiet().status());
-  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
-  ASSIGN_OR_RETURN(const Remains remains, look_for_remains(client, agent, {}, options().to_disk()));
-  if (remains.empty) return ok();
+// Gives the agent that has said so.
+Result<AgentClient> HostTask::check_empty() const {
+  RETURN_IF_ERROR(await_quiet());
+  const HostTask ahead =
+      reading_ahead(with_keys_of_vms_at(host.name(), {KeyRange::under(keys::host(host.name()))}));
+  RETURN_IF_ERROR(ahead.count_vms().status());
+  ASSIGN_OR_RETURN(AgentClient agent, ahead.client.agent(host.name()));
+  ASSIGN_OR_RETURN(const Remains remains,
+                   look_for_remains(ahead.client, agent, {}, options().to_disk()));
+  if (remains.empty) return agent;
   if (!remains.templates.empty()) {
     return error(Code::kFailedPrecondition,
                  "the last copy of template {} is not safe on its disk, so a reboot would lose it; "
@@ -201,9 +219,12 @@ Status HostTask::check_empty() const {
                remains.vms.size(), remains.migrations.size(), host.name());
 }
 
-Result<uint32_t> HostTask::count_vms_when_quiet() const {
+Status HostTask::await_quiet() const {
   RETURN_IF_ERROR(moves.finish_earlier(options().migration()));
-  RETURN_IF_ERROR(moves.await_quiet(options().migration()));
+  return moves.await_quiet(options().migration());
+}
+
+Result<uint32_t> HostTask::count_vms() const {
   ASSIGN_OR_RETURN(const api::Host now, show_host(client, host.name()));
   if (now.state() == api::Host::UNREACHABLE) return error(Code::kUnavailable, "it is unreachable");
   RETURN_IF_ERROR(check_same_api(now.name(), now.version()));
@@ -283,7 +304,8 @@ Status HostTask::refill() const {
 }
 
 Status HostTask::take_in() const {
-  RETURN_IF_ERROR(count_vms_when_quiet().status());
+  RETURN_IF_ERROR(await_quiet());
+  RETURN_IF_ERROR(count_vms().status());
   ASSIGN_OR_RETURN(const VmNames vms, find_refill(client, roll, host));
   if (vms.empty()) return moves.finish_earlier(options().migration());  // They may just be lost.
   return move({vms.begin(), vms.end()}, host.refill_source(), host.name());

@@ -27,15 +27,18 @@ struct HostTask {
   // The last look before its hook: this runner still holds its cordon, and it is still empty. If
   // the hook of a roll that etcd has forgotten may still run there, it gives words that say so.
   Result<std::string> clear_for_hook() const;
-  void end_hook() const;  // Tells the host and the registry, if they answer.
+  // Tells the host and the registry, if they answer.
+  void end_hook(const std::optional<AgentClient>& agent) const;
   // OK once its agent answers and its reference counts are right.
   Status await_return() const;
   // OK once the group that it is to take has come, or is no longer mixed on its source.
   Status refill() const;
 
  private:
-  Result<uint32_t> count_vms_when_quiet() const;
-  Status check_empty() const;
+  HostTask reading_ahead(std::vector<KeyRange> ranges) const;
+  Status await_quiet() const;
+  Result<uint32_t> count_vms() const;
+  Result<AgentClient> check_empty() const;
   Status check_selected() const;
   Status check_in_charge() const;
   Result<std::string> find_forgotten_hook() const;

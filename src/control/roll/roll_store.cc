@@ -37,10 +37,6 @@ Status validate_host(const api::RollHost& host, const std::string& key) {
   return host.destination().empty() ? ok() : check_name("host", host.destination());
 }
 
-std::vector<KeyRange> keys_of_head(Name id) {
-  return {KeyRange::only(head_key(id)), KeyRange::only(alive_key(id))};
-}
-
 std::vector<KeyRange> keys_of_roll(Name id) {
   std::vector<KeyRange> ranges = keys_of_head(id);
   ranges.insert(ranges.end(), {KeyRange::only(members_key(id)), KeyRange::under(host_key(id)),
@@ -170,6 +166,10 @@ Status erase_remains(Store& store) {
 }  // namespace
 
 std::string doublings_prefix(Name id) { return "/caravan/roll/doublings/" + id + "/"; }
+
+std::vector<KeyRange> keys_of_head(Name id) {
+  return {KeyRange::only(head_key(id)), KeyRange::only(alive_key(id))};
+}
 
 Result<Rolls> read_roll_heads(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot snapshot,

@@ -37,6 +37,7 @@ struct StoredRoll {
 using Rolls = std::vector<api::Roll>;
 
 std::string doublings_prefix(const std::string& id);
+std::vector<KeyRange> keys_of_head(const std::string& id);
 
 // A head is a roll without its hosts. All lists have the oldest first.
 Result<Rolls> read_roll_heads(Store& store);

@@ -103,12 +103,9 @@ class Runner {
     in_charge_ = true;
     if (is_over(roll)) forget_parted(client_, stored_).IgnoreError();  // It only trims reports.
     for (auto& [host, moves] : moves_) moves.note_stored(*find_host(stored_.roll, host));
-    // Hosts whose own agents have just said, under their certificates, that they are empty.
-    std::set<std::string> emptied;
     for (const auto& [host, ending] : endings) {
       tasks_.erase(host);
       moves_.erase(host);
-      if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
       if (ending.step == RollHost::DRAINING) undo_save(*find_host(roll, host));
       const MutexLock locked(mutex_);
       endings_.erase(host);
@@ -116,8 +113,13 @@ class Runner {
     if (std::max(std::ssize(endings), std::ssize(fresh)) >= kMostTurnsAtOnce) ended_.signal();
     if (leaving) return !tasks_.empty();
     for (const RollHost& host : roll.hosts()) {
-      if (is_under_way(host) && !tasks_.contains(host.name()))
-        start_task(host, emptied.contains(host.name()), fresh.contains(host.name()));
+      if (!is_under_way(host) || tasks_.contains(host.name())) continue;
+      StepStart start{.fresh = fresh.contains(host.name())};
+      if (const auto last = endings.find(host.name()); last != endings.end()) {
+        start.emptied = last->second.step == RollHost::DRAINING && last->second.result.ok();
+        start.agent = last->second.agent;
+      }
+      start_task(host, std::move(start));
     }
     stocker_.stock_waiting_spares(roll, view_.rules);
     return !is_over(roll);
@@ -252,7 +254,7 @@ class Runner {
     return read_roll(client_.store(), next.id());
   }
 
-  void start_task(const RollHost& host, bool emptied, bool fresh) {
+  void start_task(const RollHost& host, StepStart start) {
     const auto options = [this] {
       const MutexLock lock(mutex_);
       return roll_options_;
@@ -262,12 +264,12 @@ class Runner {
     HostTask task{client_, stored_.roll.id(), name_, options, host, directive_, moves};
     std::shared_ptr<Stocking> stocking;
     if (host.step() == RollHost::DRAINING) stocking = stocker_.before_drain(stored_.roll, host);
-    tasks_[host.name()] =
-        own_thread([this, task, emptied, fresh, stocking = std::move(stocking)]() mutable {
+    tasks_[host.name()] = own_thread(
+        [this, task, start = std::move(start), stocking = std::move(stocking)]() mutable {
           while (stocking && !stocking->over() && directive_ == Directive::kGoOn)
             std::this_thread::sleep_for(10ms);
           stocking.reset();
-          StepEnding ending = work_.do_step(task, emptied, fresh);
+          StepEnding ending = work_.do_step(task, std::move(start));
           const MutexLock lock(mutex_);
           endings_[task.host.name()] = std::move(ending);
           ended_.signal();

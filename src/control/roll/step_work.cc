@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "base/threads.h"
 #include "control/client/hosts.h"
+#include "control/client/parallel.h"
 #include "control/placement/polling.h"
 #include "control/roll/hook.h"
 #include "control/roll/roll_store.h"
 #include "control/roll/window.h"
+#include "registry/records/keys.h"
+#include "registry/records/template_tag.h"
 
 namespace caravan {
 namespace {
@@ -43,13 +47,13 @@ bool is_open_now(const std::string& window) {
 
 }  // namespace
 
-StepEnding StepWork::do_step(const HostTask& task, bool emptied, bool fresh) const {
+StepEnding StepWork::do_step(const HostTask& task, StepStart start) const {
   // The write that began the host may have been held up for any length of time.
-  if (fresh && !is_open_now(task.options().window()))
+  if (start.fresh && !is_open_now(task.options().window()))
     return {.step = task.host.step(), .put_off = true};
-  if (task.host.step() == RollHost::SERVICING) return service(task, emptied);
-  return is_moving(task.host) ? despite_outages(task, [&] { return perform(task); })
-                              : perform(task);
+  if (task.host.step() == RollHost::SERVICING) return service(task, std::move(start));
+  if (is_moving(task.host)) return despite_outages(task, [&] { return move(task); });
+  return await_return(task);
 }
 
 // A failure for which a silent registry may be to blame is not the host's, so the work is done
@@ -69,11 +73,11 @@ StepEnding StepWork::despite_outages(const HostTask& task,
 }
 
 // etcd's word is not enough for a hook, which may reboot its host.
-StepEnding StepWork::service(const HostTask& task, bool emptied) const {
+StepEnding StepWork::service(const HostTask& task, StepStart start) const {
   const std::string& host = task.host.name();
   constexpr RollHost::Step kStep = RollHost::SERVICING;
   if (!options_.hook) return {kStep, error(Code::kCancelled, "the roll was cancelled")};
-  if (!emptied) {
+  if (!start.emptied) {
     return {kStep, error(Code::kDataLoss,
                          "etcd says that it is drained, but this runner did not drain it")};
   }
@@ -84,6 +88,7 @@ StepEnding StepWork::service(const HostTask& task, bool emptied) const {
   });
   if (!earlier.ok()) return cleared;
   if (!earlier->empty()) return {.step = kStep, .earlier_hook = *earlier};
+  start.agent.reset();  // A hook that cuts the power leaves a connection that only seems open.
   const int64_t began_ms = unix_ms();
   auto [result, lines] = run_hook(
       *options_.hook, host, [&] { return hook_timeout(task.options()); },
@@ -92,12 +97,24 @@ StepEnding StepWork::service(const HostTask& task, bool emptied) const {
   // A reboot that it has ordered is a part of it, so the host then notes its end on its return.
   const bool goes_on =
       result.ok() ? task.options().expect_restart() : absl::IsDeadlineExceeded(result);
-  if (!goes_on) task.end_hook();
-  return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
+  StepEnding ending{kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
+  if (goes_on) return ending;
+  if (Result<AgentClient> agent = client_.agent(host); agent.ok()) ending.agent = *std::move(agent);
+  task.end_hook(ending.agent);
+  return ending;
+}
+
+StepEnding StepWork::await_return(const HostTask& task) const {
+  // Kept so that all of the task's calls share a connection.
+  const Result<AgentClient> agent = client_.agent(task.host.name());
+  StepEnding ending = check_return(task);
+  if (Result<api::Host> seen = show_host(client_, task.host.name()); seen.ok())
+    ending.seen.push_back(*std::move(seen));
+  return ending;
 }
 
 // An operator who has accepted a host has checked it.
-StepEnding StepWork::await_return(const HostTask& task) const {
+StepEnding StepWork::check_return(const HostTask& task) const {
   StepEnding ending{RollHost::RETURNING};
   HostTask noting = task;
   noting.options = [&] { return ending.judged_by.emplace(task.options()); };
@@ -117,31 +134,40 @@ StepEnding StepWork::await_return(const HostTask& task) const {
   return ending;
 }
 
-StepEnding StepWork::perform(const HostTask& task) const {
+StepEnding StepWork::move(const HostTask& task) const {
   const RollHost& host = task.host;
-  // Kept so that all of the task's calls share a connection.
-  const Result<AgentClient> agent = client_.agent(host.name());
   const bool draining = host.step() == RollHost::DRAINING;
-  std::vector involved = {host.name()};
-  if (host.step() == RollHost::REFILLING) involved.push_back(host.refill_source());
-  StepEnding ending = is_moving(host)
-                          ? StepEnding{host.step(), draining ? task.empty_host() : task.refill()}
-                          : await_return(task);
+  const std::string& other_end = draining ? host.destination() : host.refill_source();
+  // Kept so that all of the task's calls share connections. The other end's comes up meanwhile.
+  const Result<AgentClient> agent = client_.agent(host.name());
+  Result<AgentClient> other;
+  const Task dialling([&] {
+    if (!other_end.empty()) other = client_.agent(other_end);
+    if (other.ok()) other->get_host().IgnoreError();
+  });
+
+  StepEnding ending{host.step(), draining ? task.empty_host() : task.refill()};
   if (draining && ending.result.ok() && task.options().expect_restart())
     ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
-  // Placement may have chosen it.
-  if (draining) involved.push_back(host.destination());
-  if (draining && host.destination().empty())
-    std::ranges::copy(task.moves.destinations(), std::back_inserter(involved));
-  for (const std::string& name : involved) {
-    if (name.empty()) continue;
-    if (Result<api::Host> seen = show_host(client_, name); seen.ok())
-      ending.seen.push_back(*std::move(seen));
+
+  std::vector involved = {host.name()};
+  if (!other_end.empty()) {
+    involved.push_back(other_end);
+  } else {  // Placement has chosen them.
+    std::ranges::remove_copy(task.moves.destinations(), std::back_inserter(involved), "");
+  }
+  std::vector ranges = {KeyRange::under(keys::template_tag())};
+  for (const std::string& name : involved) ranges.push_back(KeyRange::under(keys::host(name)));
+  const Client ahead = client_.reading_ahead(std::move(ranges));
+  const auto show = [&](const std::string& name) { return show_host(ahead, name); };
+  for (Result<api::Host>& seen : map_in_parallel(involved, show)) {
+    if (seen.ok()) ending.seen.push_back(*std::move(seen));
   }
   if (draining && ending.result.ok() && !task.options().exec().empty()) {
     ending.result = check_ready_for_hook(host.name(), ending.seen);
-    ending.result.Update(mark_conflicts(client_, ending.seen));
+    ending.result.Update(mark_conflicts(ahead, ending.seen));
   }
+  if (draining && ending.result.ok() && agent.ok()) ending.agent = *agent;
   return ending;
 }
 

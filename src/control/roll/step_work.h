@@ -23,6 +23,14 @@ struct StepEnding {
   bool put_off = false;
   std::string earlier_hook;                   // Why none was run, if one may still be running.
   std::optional<api::RollOptions> judged_by;  // Of a return: the options as they then were.
+  std::optional<AgentClient> agent;           // Keeps the connection open for the host's next step.
+};
+
+// What the runner knows of a step as it begins.
+struct StepStart {
+  bool fresh = false;    // It has just begun the host, and has not taken it over.
+  bool emptied = false;  // The host's own agent has just said so, under its certificate.
+  std::optional<AgentClient> agent;  // From the ending of its last step.
 };
 
 // Thread-safe. Its arguments must outlive it.
@@ -31,15 +39,14 @@ class StepWork {
   StepWork(const OutageCounter& outages, const RunnerOptions& options)
       : outages_(outages), options_(options) {}
 
-  // `emptied` says that the host's own agent has just said so, under its certificate. `fresh` says
-  // that this runner has just begun the host, and has not taken it over.
-  StepEnding do_step(const HostTask& task, bool emptied, bool fresh) const;
+  StepEnding do_step(const HostTask& task, StepStart start) const;
 
  private:
   StepEnding despite_outages(const HostTask& task, const std::function<StepEnding()>& work) const;
-  StepEnding service(const HostTask& task, bool emptied) const;
+  StepEnding service(const HostTask& task, StepStart start) const;
   StepEnding await_return(const HostTask& task) const;
-  StepEnding perform(const HostTask& task) const;
+  StepEnding check_return(const HostTask& task) const;
+  StepEnding move(const HostTask& task) const;
 
   const OutageCounter& outages_;
   const Client& client_ = outages_.client();

@@ -404,7 +404,7 @@ std::vector<std::string> advance(Roll& roll, const Fleet& fleet, const RuleMap& 
 
 bool is_same(const google::protobuf::MessageLite& one, const google::protobuf::MessageLite& other) {
   const auto bytes_of = [](const google::protobuf::MessageLite& message) {
-    std::string bytes(message.ByteSizeLong(), '\0');
+    std::string bytes(message.GetCachedSize(), '\0');
     google::protobuf::io::ArrayOutputStream array(bytes.data(), static_cast<int>(bytes.size()));
     google::protobuf::io::CodedOutputStream stream(&array);
     stream.SetSerializationDeterministic(true);
@@ -412,7 +412,7 @@ bool is_same(const google::protobuf::MessageLite& one, const google::protobuf::M
     stream.Trim();
     return bytes;
   };
-  return bytes_of(one) == bytes_of(other);
+  return one.ByteSizeLong() == other.ByteSizeLong() && bytes_of(one) == bytes_of(other);
 }
 
 void defer_surplus(const Roll& before, Roll& after) {

@@ -126,9 +126,10 @@ Result<std::vector<Transaction>> changes_of_hosts(Store& store, const api::Roll&
   std::vector<Transaction> parts;
   for (int i = 0; i < after.hosts_size(); ++i) {
     const api::RollHost& host = after.hosts(i);
+    const bool same = is_same(host, before.hosts(i));
+    if (same && after.state() == before.state()) continue;
     Transaction part{.parts = change_of_cordon(before, after, i, cordons)};
-    if (!is_same(host, before.hosts(i)))
-      part.writes.push_back({host_key(after.id(), host.name()), host.SerializeAsString()});
+    if (!same) part.writes.push_back({host_key(after.id(), host.name()), host.SerializeAsString()});
     if (!part.writes.empty() || !part.parts.empty()) parts.push_back(std::move(part));
   }
   return parts;
@@ -253,8 +254,10 @@ Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredR
   const bool fresh = before.roll.id().empty();
   after.set_writes(before.roll.writes() + 1);
   Transaction write{.conditions = unchanged(after.id(), before.revision, before.head)};
-  if (after.advances() != before.roll.advances())
+  if (after.advances() != before.roll.advances()) {
     write.conditions.push_back(Condition::absent(KeyRange::only(steering_key(after.id()))));
+    write.repeatable = true;  // A runner knows its own write by the count.
+  }
   std::vector<Transaction> parts;
   if (is_open(after) && (fresh || !is_open(before.roll))) {
     ASSIGN_OR_RETURN(const Snapshot now, store.read({KeyRange::only(kOpened)}));

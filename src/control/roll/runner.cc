@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <set>
 #include <thread>
 
@@ -18,6 +19,7 @@
 #include "control/roll/fleet_view.h"
 #include "control/roll/hook.h"
 #include "control/roll/host_task.h"
+#include "control/roll/recorder.h"
 #include "control/roll/roll_store.h"
 #include "control/roll/schedule.h"
 #include "control/roll/standby.h"
@@ -34,7 +36,10 @@ constexpr Duration kPollInterval = 250ms;
 // After an outage of the registry, for the agents to reach it and for the runner to see that.
 constexpr Duration kTimeToRejoin = 15s;
 
-static_assert(2 * kMostTurnsAtOnce + kMostIdleChanges <= kMostHostsAtOnce);
+// That one write stores. A turn has three.
+constexpr int64_t kMostEndings = 3 * kMostTurnsAtOnce;
+
+static_assert(kMostEndings + kMostTurnsAtOnce + kMostIdleChanges <= kMostHostsAtOnce);
 
 // Unique, and tells an operator where to look.
 std::string runner_name() {
@@ -84,7 +89,7 @@ class Runner {
     MutexLock lock(mutex_);
     roll_options_ = roll.options();
     const std::map<std::string, StepEnding> endings(
-        endings_.begin(), std::ranges::next(endings_.begin(), kMostTurnsAtOnce, endings_.end()));
+        endings_.begin(), std::ranges::next(endings_.begin(), kMostEndings, endings_.end()));
     lock.unlock();
 
     api::Roll next = decide(endings, leaving);
@@ -107,10 +112,11 @@ class Runner {
       tasks_.erase(host);
       moves_.erase(host);
       if (ending.step == RollHost::DRAINING) undo_save(*find_host(roll, host));
-      const MutexLock locked(mutex_);
-      endings_.erase(host);
     }
-    if (std::max(std::ssize(endings), std::ssize(fresh)) >= kMostTurnsAtOnce) ended_.signal();
+    lock.lock();
+    endings_.erase(endings_.begin(), endings_.begin() + std::ssize(endings));
+    if (!endings_.empty() || std::ssize(fresh) >= kMostTurnsAtOnce) ended_.signal();
+    lock.unlock();
     if (leaving) return !tasks_.empty();
     for (const RollHost& host : roll.hosts()) {
       if (!is_under_way(host) || tasks_.contains(host.name())) continue;
@@ -121,8 +127,15 @@ class Runner {
       }
       start_task(host, std::move(start));
     }
-    stocker_.stock_waiting_spares(roll, view_.rules);
+    stock_spares();
     return !is_over(roll);
+  }
+
+  // It schedules the whole roll once more, which a large fleet cannot afford at each step.
+  void stock_spares() {
+    if (Clock::now() < next_stocking_) return;
+    stocker_.stock_waiting_spares(stored_.roll, view_.rules);
+    if (view_.fleet.size() >= FleetView::kLargeFleet) next_stocking_ = Clock::now() + 1s;
   }
 
   // A host that goes back into service without its hook must run its VMs.
@@ -133,7 +146,9 @@ class Runner {
       options_.log.say(host.name(), "its VMs may be saved still: " + message_of(resumed));
   }
 
+  // A write is conditional on the roll, so one that has worked is as good as a look.
   Status catch_up() {
+    if (Clock::now() < next_look_) return ok();
     ASSIGN_OR_RETURN(const bool changed, has_changed(client_.store(), stored_));
     if (!changed && stored_.revision != Revision::kNone) return ok();
     ASSIGN_OR_RETURN(StoredRoll found, read_roll(client_.store(), options_.roll.id()));
@@ -242,15 +257,19 @@ class Runner {
       RETURN_IF_ERROR(after.status());
       if (after->roll.runner() != name_ || after->roll.advances() != next.advances()) return false;
       options_.log.say_changes(stored_.roll, next);
-      client_.record(endings_between(stored_.roll, next)).IgnoreError();  // Its log has them.
+      recorder_.add(endings_between(stored_.roll, next));
       stored_ = *std::move(after);
       return true;
     }
   }
 
   Result<StoredRoll> try_store(const api::Roll& next) {
+    next_look_ = {};
     ASSIGN_OR_RETURN(std::optional<StoredRoll> written, write_roll(client_, stored_, next));
-    if (written) return *std::move(written);
+    if (written) {
+      next_look_ = Clock::now() + kPollInterval;
+      return *std::move(written);
+    }
     return read_roll(client_.store(), next.id());
   }
 
@@ -264,14 +283,16 @@ class Runner {
     HostTask task{client_, stored_.roll.id(), name_, options, host, directive_, moves};
     std::shared_ptr<Stocking> stocking;
     if (host.step() == RollHost::DRAINING) stocking = stocker_.before_drain(stored_.roll, host);
-    tasks_[host.name()] = own_thread(
-        [this, task, start = std::move(start), stocking = std::move(stocking)]() mutable {
+    tasks_[host.name()] =
+        own_thread([this, task, earlier_events = recorder_.added(), start = std::move(start),
+                    stocking = std::move(stocking)]() mutable {
           while (stocking && !stocking->over() && directive_ == Directive::kGoOn)
             std::this_thread::sleep_for(10ms);
           stocking.reset();
           StepEnding ending = work_.do_step(task, std::move(start));
+          recorder_.await(earlier_events);  // So that a hook is told of after the turns before it.
           const MutexLock lock(mutex_);
-          endings_[task.host.name()] = std::move(ending);
+          endings_.emplace_back(task.host.name(), std::move(ending));
           ended_.signal();
         });
   }
@@ -286,6 +307,9 @@ class Runner {
   uint64_t silences_ = 0;  // As many as `rejoined_by_ms_` allows for.
   int64_t rejoined_by_ms_ = 0;
   StoredRoll stored_{options_.roll};
+  Instant next_look_{};  // At whether somebody else has changed that.
+  Instant next_stocking_{};
+  Recorder recorder_{client_};
   FleetView view_{client_};
   MixWatch mixes_{client_};
   Stocker stocker_{client_, view_.fleet, options_.log};
@@ -293,9 +317,10 @@ class Runner {
   std::atomic<Directive> directive_ = Directive::kGoOn;
   Notifier ended_;
   Mutex mutex_;
-  api::RollOptions roll_options_ GUARDED_BY(mutex_);              // Where all tasks read them.
-  std::map<std::string, StepEnding> endings_ GUARDED_BY(mutex_);  // Kept until they are stored.
-  std::map<std::string, RollMoves> moves_;                        // Of each of the tasks.
+  api::RollOptions roll_options_ GUARDED_BY(mutex_);  // Where all tasks read them.
+  // By age, and kept until they are stored.
+  std::deque<std::pair<std::string, StepEnding>> endings_ GUARDED_BY(mutex_);
+  std::map<std::string, RollMoves> moves_;  // Of each of the tasks.
   std::map<std::string, std::jthread> tasks_;
 };
 

@@ -309,11 +309,13 @@ void RollMoves::say(const std::string& waits_for) {
   waits_for_ = waits_for;
 }
 
-void RollMoves::write_to(api::RollHost& host) const {
+bool RollMoves::write_to(api::RollHost& host) const {
   const MutexLock lock(mutex_);
+  const bool news = host.migration() != id_ || host.waits_for() != waits_for_;
   host.set_migration(id_);
   host.set_migration_source(source_);
   host.set_waits_for(waits_for_);
+  return news;
 }
 
 void RollMoves::note_stored(const api::RollHost& host) {

@@ -54,8 +54,8 @@ class RollMoves {
   const std::set<std::string>& destinations() const { return destinations_; }
 
   // The runner calls these, in its thread. The first puts into the host's record what is to be
-  // stored, and the second follows once a record has been.
-  void write_to(api::RollHost& host) const;
+  // stored, and says whether that is news. The second follows once a record has been.
+  bool write_to(api::RollHost& host) const;
   void note_stored(const api::RollHost& host);
   // Whether the migration in that record has ended, and it is known what became of its VMs.
   bool is_done_with_it() const;

@@ -36,10 +36,10 @@ constexpr Duration kPollInterval = 250ms;
 // After an outage of the registry, for the agents to reach it and for the runner to see that.
 constexpr Duration kTimeToRejoin = 15s;
 
-// That one write stores. A turn has three.
-constexpr int64_t kMostEndings = 3 * kMostTurnsAtOnce;
-
-static_assert(kMostEndings + kMostTurnsAtOnce + kMostIdleChanges <= kMostHostsAtOnce);
+// A step must be one transaction. Beside its endings, it has the hosts that it begins, as many
+// whose tasks have news, and the idle ones.
+constexpr int64_t kMostEndings = kMostHostsAtOnce - 2 * kMostTurnsAtOnce - kMostIdleChanges;
+static_assert(kMostEndings >= 2 * kMostTurnsAtOnce);
 
 // Unique, and tells an operator where to look.
 std::string runner_name() {
@@ -185,7 +185,10 @@ class Runner {
       // The signature tells whose the runner is.
       if (options_.hook) next.set_seal(signature_of(next, client_.security()));
     }
-    for (const auto& [name, moves] : moves_) moves.write_to(*find_host(next, name));
+    for (int64_t news = 0; const auto& [name, moves] : moves_) {
+      if (news < kMostTurnsAtOnce || endings.contains(name))
+        news += moves.write_to(*find_host(next, name)) ? 1 : 0;
+    }
     for (const auto& [name, ending] : endings) {
       for (const api::Host& host : ending.seen) view_.note_seen(host);
       mixes_.doubt();

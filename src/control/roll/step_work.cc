@@ -154,7 +154,8 @@ StepEnding StepWork::move(const HostTask& task) const {
   if (!other_end.empty()) {
     involved.push_back(other_end);
   } else {  // Placement has chosen them.
-    std::ranges::remove_copy(task.moves.destinations(), std::back_inserter(involved), "");
+    std::ranges::remove_copy(task.moves.destinations(), std::back_inserter(involved),
+                             std::string());
   }
   std::vector ranges = {KeyRange::under(keys::template_tag())};
   for (const std::string& name : involved) ranges.push_back(KeyRange::under(keys::host(name)));

@@ -3,11 +3,14 @@
 #include <grpcpp/server_builder.h>
 
 #include <future>
+#include <latch>
+#include <set>
 #include <thread>
 
 #include "base/testing.h"
 #include "control/placement/site.h"
 #include "control/roll/launch.h"
+#include "control/roll/recorder.h"
 #include "control/roll/roll_store.h"
 #include "control/roll/standby.h"
 #include "registry/store/memory_store.h"
@@ -16,6 +19,7 @@ namespace caravan {
 namespace {
 
 using api::RollHost;
+using Context = grpc::ServerContext;
 
 // It is empty, so nothing but the runner's own guard stands between it and a hook.
 class EmptyAgent : public api::Agent::Service {
@@ -33,12 +37,40 @@ class EmptyAgent : public api::Agent::Service {
   }
   ~EmptyAgent() override { server_->Shutdown(); }
 
-  grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
+  grpc::Status GetHost(Context* context, const api::Empty*, api::Host* host) override {
     host->set_name("a");
-    return {};
+    return note(context);
+  }
+  grpc::Status ListVms(Context* context, const api::Names*, api::VmList*) override {
+    return note(context);
+  }
+  grpc::Status CheckEmpty(Context* context, const api::EmptinessCheck*,
+                          api::Emptiness* reply) override {
+    reply->set_host("a");
+    reply->set_empty(true);
+    return note(context);
+  }
+  grpc::Status ClaimHook(Context* context, const api::HookClaim*, api::HookClaim*) override {
+    return note(context);
+  }
+  grpc::Status CheckHost(Context* context, const api::Empty*, api::HostCheck*) override {
+    return note(context);
+  }
+
+  size_t connections() const {
+    const MutexLock lock(mutex_);
+    return peers_.size();
   }
 
  private:
+  grpc::Status note(const Context* context) {
+    const MutexLock lock(mutex_);
+    peers_.insert(context->peer());
+    return {};
+  }
+
+  mutable Mutex mutex_;
+  std::set<std::string> peers_;
   std::unique_ptr<grpc::Server> server_;
 };
 
@@ -145,6 +177,52 @@ class Way final : public Store {
   Store& store_;
   const std::function<Status(const Transaction&)> before_;
 };
+
+TEST(Runner, MakesFewCallsAndConnectionsForAHostsTurn) {
+  const auto store = std::make_shared<MemoryStore>();
+  std::atomic<int> reads_of_the_host = 0;
+  const auto count = [&](const Transaction& transaction) {
+    reads_of_the_host += std::ranges::any_of(transaction.reads, [](const Read& read) {
+      return read.range.begin.ends_with("/a") || read.range.begin.find("/a/") != std::string::npos;
+    });
+    return ok();
+  };
+  const Client client(std::make_shared<Way>(*store, count), nullptr);
+  const EmptyAgent agent(client.registry());
+  api::RollOptions options;
+  options.set_exec("true");
+  options.set_no_restart(true);
+  options.set_max_parallel(1);
+  const api::Roll roll = must(
+      start_roll(client, must(make_roll("r-1", options, must(read_fleet(client)), unix_ms()))));
+
+  reads_of_the_host = 0;
+  const std::atomic<bool> leaving = false;
+  RollLog log([](const std::string&) {});
+  EXPECT_EQ(must(run_roll(client, {roll, options.exec(), leaving, log})).state(), api::Roll::DONE);
+  EXPECT_LE(reads_of_the_host, 16);
+  EXPECT_LE(agent.connections(), 3);  // To plan, before the hook, and after it.
+}
+
+TEST(Recorder, KeepsNobodyWaitingAndLosesNothingAtItsEnd) {
+  MemoryStore store;
+  std::latch opened(1);
+  const auto hold = [&](const Transaction&) {
+    opened.wait();
+    return ok();
+  };
+  const Client client(std::make_shared<Way>(store, hold), nullptr);
+  {
+    Recorder recorder(client);
+    for (const char* host : {"a", "b"})
+      recorder.add({Deed{"roll-host-done", "roll r-1", "", {host}}});
+    opened.count_down();
+  }
+  std::vector<std::string> hosts;
+  for (const api::Event& event : must(EventReader(store, {}).next()))
+    hosts.push_back(event.hosts(0));
+  EXPECT_THAT(hosts, testing::ElementsAre("a", "b"));
+}
 
 class RollWithARunner : public testing::Test {
  protected:

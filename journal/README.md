@@ -53,6 +53,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [reports.md](reports.md) | Saying what became of a migration when its source cannot |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [rolls.md](rolls.md) | Where a roll puts VMs, so that each moves once and none pile up; how rules are kept |
+| [roll-waits.md](roll-waits.md) | Where a host's turn waited, and why one runner still steps all sites |
 | [roll-doublings.md](roll-doublings.md) | What a roll stores of the VMs that it puts together, so that it cannot go stale |
 | [templates.md](templates.md) | Keeping templates on disk, copying them between hosts, and guarding the last copy |
 | [hosts.md](hosts.md) | Deleting a host that may only be cut off, listing 40,000 VMs, and clients of Redis Cluster |

@@ -69,7 +69,7 @@ twelve beyond those of its own forecast. A doubling that does not happen makes n
 
 Nine places edited a migration's four lists of names, each with its own idea of which list outranks which, and two more
 read them. They now note *evidence* for a VM: committed, lacking, in quarantine, resolved. `fate_of` weighs it, and the
-lists follow. `migration/report.cc` still fills two lists itself, with what the source's protocol has seen at first hand.
+lists follow. The source's own report notes evidence too, which is why that has moved from `registry` to `migration/evidence`.
 What each place counts as evidence did not change, and neither did the ways in which they find a migration's state.
 
 A destination whose commit had won showed its own address for a VM, which closed every connection until the takeover.
@@ -100,8 +100,7 @@ The order of a shutdown had the proviso that the fleet had never had a rule, sin
 ## What is left
 
 - A shutdown knows no priorities, since `find_bound` gives only names. What is late is saved, so none is lost by that.
-- The roll's runner still steps all sites in one write ([ten-thousand-hosts.md](ten-thousand-hosts.md#rolls)).
-- `migration/report.cc` still fills two lists, and `daemon/service.cc` and `agent_client.cc` are long. Each of the last two
-  is one class with a short method for each call, so to spread it over files would not shorten it.
+- The roll's runner still steps all sites in one write ([roll-waits.md](roll-waits.md)).
+- The agent's `Service` and `AgentClient` are each still one class, though their files now have a job each.
 - A plan does not know which hosts can run a QEMU guest. Admission refuses, and the drain goes on.
 - A caller of the API gets `NOT_FOUND` for an order after a restart, and must ask for the legs that it has seen.

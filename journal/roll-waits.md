@@ -37,11 +37,26 @@ These three were not built.
 
 ## Measured
 
-RESULTS
+The runners of 17d6bddd and of this change took turns at one fleet of 80 hollow hosts in 20 sites, with one member, `--max-parallel 20`, drains of about 3.5 s and a hook of 1 s. **The machine was overloaded by other work, so only the counts and the processor time are firm.** The changes were not measured apart.
+
+| three runs each | before | now |
+| --- | --- | --- |
+| Calls that the member served, the hosts' included | 5,386, 5,491, 5,474 | 4,141, 4,146, 4,209 |
+| Entries in etcd's log | 3,833, 3,809, 3,869 | 3,417, 3,466, 3,408 |
+| The runner's processor seconds, with its hooks | 9.3, 9.4, 7.2 | 6.7, 6.3, 6.5 |
+| The median turn's seconds until its migration began | 0.51, 0.87, 0.53 | 0.48, 0.30, 0.71 |
+| From the migration's end until the hook | 0.77, 1.20, 0.85 | 0.43, 0.35, 0.58 |
+| From the hook's end until the host was done | 0.38, 0.43, 0.35 | 0.26, 0.20, 0.26 |
+| The whole roll | 24.4, 27.7, 23.1 | 22.3, 22.3, 24.5 |
+
+In one more run, 29% of the runner's processor time was still in libcrypto. No far host was tried, since that kernel has no `netem`, and so small a fleet never fills a step.
+
+A first try with 400 hosts starved them, and gave no figures. It showed a fault that both runners have: they sent drains to hosts that had been filled a moment before, which admission refused. Our guess is that a host's published figures were older than the 2 s for which `FleetView` prefers what a task has seen.
 
 ## What is next
 
 - **Neither goal has been measured again.** Run the far roll and the roll of 600 on separate machines.
+- Trace those refused drains. If the guess is right, ask a host again when its published figures first differ from what a task has seen. With room to spare, such a drain would double two groups up for nothing.
 - A step still copies, compares and schedules the whole roll. If that shows at 10,000 hosts, keep each site's `Site` between steps, and schedule only those whose hosts have changed.
 - The runner follows each migration as a command does, with ten whole statuses a second, and needs only a change of state.
 - Each read of a host's VMs also fetches the record of every migration in the fleet that is being committed (`Ownership::read`). A turn makes three, so rolls whose sites keep in step pay by the square.

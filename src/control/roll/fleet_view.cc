@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/ids.h"
+#include "control/client/parallel.h"
 #include "control/placement/rule_store.h"
 #include "control/placement/site.h"
 #include "plan/placement.h"
@@ -35,14 +36,39 @@ Status FleetView::refresh(const api::Roll& roll) {
   return ok();
 }
 
+// A busy host's figures can be any time late, and a full host would then pass for a spare. So
+// where the registry counts other VMs than were `seen`, the host's agent decides.
+FleetView::Reading FleetView::read_hosts(const Client& client, const Fleet& seen, Instant began) {
+  Reading reading{read_fleet(client), began};
+  reading.took = Clock::now() - began;
+  if (!reading.published.ok()) return reading;
+  std::vector<api::Host> doubted;
+  for (const auto& [name, host] : *reading.published) {
+    if (host.state() != api::Host::UNREACHABLE && seen.contains(name) &&
+        seen.at(name).vms() != host.vms())
+      doubted.push_back(host);
+  }
+  for (const api::Host& live :
+       map_in_parallel(doubted, [&](const api::Host& host) { return ask_agent(client, host); })) {
+    const bool silent = live.state() == api::Host::UNREACHABLE;
+    reading.published->at(live.name()) = silent ? seen.at(live.name()) : live;
+    reading.behind.insert(live.name());
+  }
+  return reading;
+}
+
 Status FleetView::refresh_hosts(const api::Roll& roll) {
   if (!reading_ && Clock::now() < next_hosts_) return ok();
   if (!reading_) {
-    reading_.emplace([&client = client_] {
-      const Instant began = Clock::now();
-      Result<Fleet> published = read_fleet(client);
-      return Reading{std::move(published), began, Clock::now() - began};
-    });
+    const Instant now = Clock::now();
+    Fleet seen;
+    for (const auto& [name, until] : seen_until_) {
+      const auto known = fleet.find(name);
+      if (known != fleet.end() && known->second.state() != api::Host::UNREACHABLE && until <= now)
+        seen.insert(*known);
+    }
+    reading_.emplace(
+        [&client = client_, seen = std::move(seen), now] { return read_hosts(client, seen, now); });
   }
   const bool may_go_on =
       fleet.size() >= kLargeFleet && Clock::now() < hosts_read_at_ + kOldestReading;
@@ -50,13 +76,15 @@ Status FleetView::refresh_hosts(const api::Roll& roll) {
   Reading reading = reading_->take();
   reading_.reset();
   RETURN_IF_ERROR(reading.published.status());
-  take_hosts(roll, *std::move(reading.published), reading.began);
-  next_hosts_ = Clock::now() + std::clamp(5 * reading.took, kInterval, kLivenessLag);
+  const Duration pause = std::clamp(5 * reading.took, kInterval, kLivenessLag);
+  take_hosts(roll, std::move(reading));
+  next_hosts_ = Clock::now() + pause;
   return ok();
 }
 
-void FleetView::take_hosts(const api::Roll& roll, Fleet published, Instant read_at) {
-  hosts_read_at_ = read_at;
+void FleetView::take_hosts(const api::Roll& roll, Reading reading) {
+  Fleet& published = *reading.published;
+  hosts_read_at_ = reading.began;
   std::set<std::string> gone;
   for (const api::RollHost& member : roll.hosts()) {
     if (!published.contains(member.name())) gone.insert(member.name());
@@ -68,7 +96,10 @@ void FleetView::take_hosts(const api::Roll& roll, Fleet published, Instant read_
   }
   std::erase_if(fleet, [&](const auto& known) { return !published.contains(known.first); });
   for (auto& [name, host] : published) {
-    if (read_at >= seen_until_[name] || !fleet.contains(name)) fleet[name] = std::move(host);
+    const auto seen = seen_until_.find(name);
+    if (seen != seen_until_.end() && reading.began < seen->second && fleet.contains(name)) continue;
+    if (!reading.behind.contains(name)) seen_until_.erase(name);
+    fleet[name] = std::move(host);
   }
   deleted = std::move(gone);
   for (const std::string& name : deleted) {

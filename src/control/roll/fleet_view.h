@@ -59,14 +59,16 @@ class FleetView {
     Result<Fleet> published;
     Instant began;
     Duration took;
+    std::set<std::string> behind;  // Hosts whose entries are not the registry's, which lags.
   };
   struct Surveyed {
     Fleet hosts;
     Surveys surveys;
   };
 
+  static Reading read_hosts(const Client& client, const Fleet& seen, Instant began);
   Status refresh_hosts(const api::Roll& roll);
-  void take_hosts(const api::Roll& roll, Fleet published, Instant read_at);
+  void take_hosts(const api::Roll& roll, Reading reading);
   void take_surveys(Errand<Surveyed>& errand);
   void forget_stale_surveys();
 
@@ -79,7 +81,7 @@ class FleetView {
   Instant hosts_read_at_{};
   Instant next_hosts_{};
   Instant next_rules_{};
-  std::map<std::string, Instant> seen_until_;
+  std::map<std::string, Instant> seen_until_;  // Kept until the registry has caught up.
   std::map<std::string, Size> when_surveyed_;
   std::optional<Errand<Reading>> reading_;
   std::list<Errand<Surveyed>> surveying_;

@@ -72,6 +72,18 @@ TEST_F(LargeFleetsView, NorForASurveyWhichIsDroppedIfATaskHasSeenItsHostSince) {
   EXPECT_FALSE(view_.surveys.contains("h0"));
 }
 
+// The second reading from now begins later than a host's figures usually lag.
+TEST_F(LargeFleetsView, AFilledHostStaysFullHoweverLongTheRegistryCallsItEmpty) {
+  api::Host seen = view_.fleet.at("h0");
+  seen.set_vms(7);
+  view_.note_seen(seen);
+  for (const char* name : {"first", "second"}) {
+    add(name);
+    refresh_until([&] { return view_.fleet.contains(name); });
+    EXPECT_EQ(view_.fleet.at("h0").vms(), 7);
+  }
+}
+
 TEST(LargeRollTest, EndsThoughEachOfItsHostsHadSeveralTemplates) {
   api::Roll before;
   for (size_t i = 0; i < 4 * kMostIdleChanges; ++i) {

@@ -112,6 +112,12 @@ Result<std::vector<std::string>> saved_vms(const AgentClient& agent) {
 
 }  // namespace
 
+Result<api::Host> await_figures(const Client& client, const Client& reader,
+                                const std::string& name) {
+  ASSIGN_OR_RETURN(const HostEntry entry, reader.registry().host(name));
+  return ask_agent(client, as_published(entry), /*patiently=*/true);
+}
+
 Status resume_saved(const AgentClient& agent) {
   ASSIGN_OR_RETURN(const std::vector<std::string> saved, saved_vms(agent));
   return saved.empty() ? ok() : agent.resume_saves(saved, /*force=*/false).status();
@@ -191,7 +197,7 @@ void HostTask::note_return(const AgentClient& agent) const {
 
 Status HostTask::empty_host() const {
   RETURN_IF_ERROR(await_quiet());
-  ASSIGN_OR_RETURN(const uint32_t vms, count_vms());
+  ASSIGN_OR_RETURN(const uint32_t vms, count_vms(client));
   RETURN_IF_ERROR(check_selected());
   if (vms > 0) RETURN_IF_ERROR(drain());
   return check_empty().status();
@@ -202,7 +208,7 @@ Result<AgentClient> HostTask::check_empty() const {
   RETURN_IF_ERROR(await_quiet());
   const HostTask ahead =
       reading_ahead(with_keys_of_vms_at(host.name(), {KeyRange::under(keys::host(host.name()))}));
-  RETURN_IF_ERROR(ahead.count_vms().status());
+  RETURN_IF_ERROR(count_vms(ahead.client).status());
   ASSIGN_OR_RETURN(AgentClient agent, ahead.client.agent(host.name()));
   ASSIGN_OR_RETURN(const Remains remains,
                    look_for_remains(ahead.client, agent, {}, options().to_disk()));
@@ -224,8 +230,8 @@ Status HostTask::await_quiet() const {
   return moves.await_quiet(options().migration());
 }
 
-Result<uint32_t> HostTask::count_vms() const {
-  ASSIGN_OR_RETURN(const api::Host now, show_host(client, host.name()));
+Result<uint32_t> HostTask::count_vms(const Client& reader) const {
+  ASSIGN_OR_RETURN(const api::Host now, await_figures(client, reader, host.name()));
   if (now.state() == api::Host::UNREACHABLE) return error(Code::kUnavailable, "it is unreachable");
   RETURN_IF_ERROR(check_same_api(now.name(), now.version()));
   return now.vms() + now.vms_arriving();
@@ -305,7 +311,7 @@ Status HostTask::refill() const {
 
 Status HostTask::take_in() const {
   RETURN_IF_ERROR(await_quiet());
-  RETURN_IF_ERROR(count_vms().status());
+  RETURN_IF_ERROR(count_vms(client).status());
   ASSIGN_OR_RETURN(const VmNames vms, find_refill(client, roll, host));
   if (vms.empty()) return moves.finish_earlier(options().migration());  // They may just be lost.
   return move({vms.begin(), vms.end()}, host.refill_source(), host.name());

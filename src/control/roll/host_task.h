@@ -37,7 +37,7 @@ struct HostTask {
  private:
   HostTask reading_ahead(std::vector<KeyRange> ranges) const;
   Status await_quiet() const;
-  Result<uint32_t> count_vms() const;
+  Result<uint32_t> count_vms(const Client& reader) const;
   Result<AgentClient> check_empty() const;
   Status check_selected() const;
   Status check_in_charge() const;
@@ -52,6 +52,9 @@ struct HostTask {
               const std::string& to) const;
 };
 
+// The host's record as `reader` has it, with its agent's figures. A busy agent is waited for.
+Result<api::Host> await_figures(const Client& client, const Client& reader,
+                                const std::string& name);
 // OK once the host has no saved VM left.
 Status resume_saved(const AgentClient& agent);
 

@@ -108,7 +108,7 @@ StepEnding StepWork::await_return(const HostTask& task) const {
   // Kept so that all of the task's calls share a connection.
   const Result<AgentClient> agent = client_.agent(task.host.name());
   StepEnding ending = check_return(task);
-  if (Result<api::Host> seen = show_host(client_, task.host.name()); seen.ok())
+  if (Result<api::Host> seen = await_figures(client_, client_, task.host.name()); seen.ok())
     ending.seen.push_back(*std::move(seen));
   return ending;
 }
@@ -160,7 +160,7 @@ StepEnding StepWork::move(const HostTask& task) const {
   std::vector ranges = {KeyRange::under(keys::template_tag())};
   for (const std::string& name : involved) ranges.push_back(KeyRange::under(keys::host(name)));
   const Client ahead = client_.reading_ahead(std::move(ranges));
-  const auto show = [&](const std::string& name) { return show_host(ahead, name); };
+  const auto show = [&](const std::string& name) { return await_figures(client_, ahead, name); };
   for (Result<api::Host>& seen : map_in_parallel(involved, show)) {
     if (seen.ok()) ending.seen.push_back(*std::move(seen));
   }

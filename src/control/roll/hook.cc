@@ -79,10 +79,14 @@ bool await_end(pid_t child, const Limit& patience) {
   return true;
 }
 
-void stop(HookProcesses processes) {
-  const Instant deadline = Clock::now() + 10s;
+// Finding its processes can take a busy machine seconds, in which the hook must not go on.
+void stop(pid_t hook, const std::string& mark) {
+  HookProcesses processes{hook, mark};
+  ::kill(-hook, SIGSTOP);
   processes.look();
   processes.send(SIGTERM);
+  ::kill(-hook, SIGCONT);
+  const Instant deadline = Clock::now() + 10s;
   // One that waits for a disk, or is another user's, may outlast even SIGKILL.
   for (int kills = 0; kills < 10 && processes.look(); std::this_thread::sleep_for(100ms)) {
     if (Clock::now() < deadline) continue;
@@ -116,7 +120,7 @@ Status run_and_follow(const std::vector<std::string>& command, const std::string
   writing = Fd();
 
   const bool overdue = child.ok() && !await_end(*child, limit);
-  if (overdue) stop({*child, mark});
+  if (overdue) stop(*child, mark);
   if (overdue) start_thread([hook = *child] { wait_for_exit(hook); });  // It may never end.
   const int code = child.ok() && !overdue ? wait_for_exit(*child) : 0;
   // Something that the hook has left running may keep the pipe open.

@@ -174,6 +174,10 @@ void Drain::follow(Started& started) {
       site_->note_room(started.leg.host, leg.destination_free_bytes());
     site_->note_arrival(started.leg.host, part_of(group_, vms_of(leg)));
   }
+  if (started.overtaken && leg.state() == Migration::COMMITTED) {  // Its host was only slow.
+    second_round_ = false;
+    must_plan_ |= due_.empty();
+  }
   if (leg.state() == Migration::ABORTED || (punctuality_ && awaits_operator(leg)))
     return note_abort(started);
   if (leg.state() != Migration::COMMITTING && leg.state() != Migration::UNCONFIRMED)

@@ -59,7 +59,7 @@ class DrainWatch {
     }
     tell(save_progress_.finish());
     apply_followed();
-    if (silent_ || drain_.last_leg_started()) keep_only_arrivals_in_time();
+    if (!stopped_waiting || silent_ || drain_.last_leg_started()) keep_only_arrivals_in_time();
     return std::move(drain_);
   }
 

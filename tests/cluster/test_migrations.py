@@ -234,7 +234,7 @@ def on_terminal(cluster, *words):
     """Starts the command as a shell would, and returns it with the terminal's other end."""
     ours, theirs = pty.openpty()
     termios.tcsetwinsize(theirs, (24, 120))
-    command = ["setsid", "--ctty", *cluster.cli.command(*words)]
+    command = ["env", "--default-signal=HUP,INT", "setsid", "--ctty", *cluster.cli.command(*words)]
     streams = dict.fromkeys(("stdin", "stdout", "stderr"), theirs)
     process = subprocess.Popen(command, env=cluster.cli.environment, **streams)
     os.close(theirs)

@@ -43,6 +43,15 @@ A wave under way counted what its VMs had written, but later waves and dry runs 
 disk that the destination must fetch. `add_disks` now counts both, the latter once for each host. A table tests it, and one
 QEMU guest has moved under a deadline. No forecast with large disks has been timed.
 
+## The goals
+
+| with the source killed at the deadline | measured | what stands in the way |
+| --- | --- | --- |
+| At 1.2 floors every VM is saved | Met: lumenfield 40 of 40, and 1,000 forks of 1,000. Starved, 177 and 210 forks. | Starved, the processes alone took 11 to 16 s of the 21.8 s to start, and a VM then took 57 ms. The floor counts only the link. |
+| At half the floor, the top priority and 90% of the bytes | Met in simulated time, with 90 to 98%. Real processes saved the four of top priority, and their share of the bytes was not measured. | |
+| None that was called in time is lost | Met in 100 simulated runs, and in the three ordinary runs of the last row. Missed in one starved run of six, by three VMs. | A standstill of 1.4 s, as below. |
+| A fifth of a site gets notice, and a destination dies | Met in 100 seeds. | |
+
 ## What is left
 
 - The three VMs in the last row were called 1.5 s before the deadline, and then nothing moved for 1.4 s. A forecast cannot

@@ -38,6 +38,9 @@ A slower machine defeated that guess too, and [deadline-crowds.md](deadline-crow
 - A harmed VM used to stop the order, and a destination that died between its list and its word held the rest of its wave.
   Under a deadline the order now cancels a commit that is unconfirmed for 3 s, and goes on with the VMs that are sound.
 - A change of labels under rules refused all later waves. Now it refuses only those with a VM that a rule keeps apart.
+- A wave whose commit takes over a second lets the next go to another neighbour. If there is none, the slow one is pardoned, but that
+  happened once only, so on a starved machine the second slow commit stranded the last wave. A slow commit that ends well now earns another pardon.
+- A command that ended with an unconfirmed wave repeated the agent's last forecast. It now calls only those in time that have arrived.
 
 ## Figures in simulated time
 
@@ -84,4 +87,4 @@ The shelf saved 16 in a run like the second, with other priorities. Here the fir
 the time.
 
 With 1,000 forks (sandboxes at 1/256 and 100 Mbit/s, with a hundredth of its writes) on that machine, 1.2 floors saved
-983. That misses the goal, and was not measured on a quiet machine.
+983. [deadline-crowds.md](deadline-crowds.md) has what was changed for that, and how each goal stands.

@@ -43,6 +43,9 @@ Eight of those eleven, and two of the three, took our own `SIGSTOP` for a fault 
 | Six assertions on an agent's log | It is written in the background. | `wait_for_log`. | no |
 | `Fleet.roll` | A short roll can end between two looks for its runner. | An ended roll counts as begun. | no |
 | `test_migrations_share_workers_...`, `test_a_listing_can_go_by_...` | Each read once what is only soon true. | They wait for it. | no |
+| `test_refusal_sweep.py`, for a running agent or member | strace stops every call of every thread. Starved, that alone broke a migration's link five times, with no call refused, and it was committing 4 s after the test had given up. | The limit stays. A tracer that has refused fewer than five of a command's calls leaves at half of it. | yes, once in CI |
+| `test_a_hook_is_stopped_in_time_...` | **The product.** An overdue hook was signalled only after a search of all processes, which we infer took over 3 s. | Its process group is stopped first. | yes |
+| `test_vms_leave_by_priority_...` | **The product.** The second slow commit [stranded the last wave](deadline-waves.md#other-choices). | Another pardon. | yes |
 
 ## What went wrong
 

@@ -51,12 +51,18 @@ The runners of 17d6bddd and of this change took turns at one fleet of 80 hollow 
 
 In one more run, 29% of the runner's processor time was still in libcrypto. No far host was tried, since that kernel has no `netem`, and so small a fleet never fills a step.
 
-A first try with 400 hosts starved them, and gave no figures. It showed a fault that both runners have: they sent drains to hosts that had been filled a moment before, which admission refused. Our guess is that a host's published figures were older than the 2 s for which `FleetView` prefers what a task has seen.
+## Busy hosts
 
-## What is next
+A first try with 400 hosts starved them, and gave no figures. Both runners then sent drains to hosts that had been filled a moment before, which admission refused.
+`FleetView` preferred what a task had seen for only 2 s, and a busy host publishes later than that. Now what was seen stands until the registry counts the same VMs, and while it counts others the host's agent is asked.
+A longer fixed time was not built, since it would hide for as long that an operator has made room. A unit test has a registry that never catches up. The 400 hosts were not run again, so that this was their only cause is a guess.
 
-- **Neither goal has been measured again.** Run the far roll and the roll of 600 on separate machines.
-- Trace those refused drains. If the guess is right, ask a host again when its published figures first differ from what a task has seen. With room to spare, such a drain would double two groups up for nothing.
-- A step still copies, compares and schedules the whole roll. If that shows at 10,000 hosts, keep each site's `Site` between steps, and schedule only those whose hosts have changed.
+A turn also took an agent that needed over 1.5 s for unreachable, which cost the host an attempt. It now waits while the registry hears that agent, [as a drain does](drain-orders.md#a-busy-agent).
+
+## What stands in the way of the goals
+
+Neither the far roll nor the roll of 600 has been measured with this runner, so the figures in [the fleet's benchmark](../bench/fleet.md) stand as misses. In the runs above, a median turn still spent about 1.2 s outside its migration and its hook, where it had spent 1.8 s. These costs are known from the code, and were not measured apart.
+
+- A step still copies, compares and schedules the whole roll.
 - The runner follows each migration as a command does, with ten whole statuses a second, and needs only a change of state.
 - Each read of a host's VMs also fetches the record of every migration in the fleet that is being committed (`Ownership::read`). A turn makes three, so rolls whose sites keep in step pay by the square.

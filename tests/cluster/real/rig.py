@@ -12,7 +12,9 @@ import ipaddress
 import itertools
 import os
 import random
+import re
 import shutil
+import signal
 import threading
 import time
 from pathlib import Path
@@ -68,6 +70,14 @@ def parent_of(pid):
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
+def tracers_of(pid):
+    tracers = set()
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):  # A thread may end at any moment.
+            tracers.update(re.findall(r"TracerPid:\t([1-9]\d*)", (thread / "status").read_text()))
+    return tracers
+
+
 def shell(cli, name, command):
     """Runs a command at a guest's console, and gives the lines that were printed."""
     return output_of(
@@ -87,6 +97,8 @@ class QemuCluster(Cluster):
         self._addresses = _GUESTS_NETWORK.hosts()
         own = f"{next(self._addresses)}/{_GUESTS_NETWORK.prefixlen}"
         switch = ["link add switch address 02:00:00:00:00:01 up type bridge"]
+        # A client has its patience for ARP too, where Linux would give up after three seconds.
+        switch += [f"ntable change name arp_cache dev switch mcast_probes {PATIENCE_S}"]
         network.hub.run("ip -batch -", [*switch, f"address add {own} dev switch"])
         for name, node in network.nodes.items():
             cable = f"link add cable-{name} up master switch type veth"
@@ -139,6 +151,20 @@ class QemuCluster(Cluster):
                 if words[0].endswith("caravan-keeper") and words[3:5] == ["--vm", name]:
                     return {"keeper": parent_of(pid), "qemu": pid}
         raise AssertionError(f"{name} has no QEMU on {host}")
+
+    def kill_while_lent(self, name, victim):
+        """Kills its `keeper` or its `qemu` on `a`, but not while a lapsed lease has it at home."""
+
+        def killed():
+            pids = self.processes_of(name, "a")
+            self.hosts["a"].freeze_agent()
+            # Only while a guest is away do both its keeper and its agent hold its QEMU.
+            if away := len(tracers_of(pids["qemu"])) == 2:
+                os.kill(pids[victim], signal.SIGKILL)
+            os.kill(self.hosts["a"].pid, signal.SIGCONT)
+            return away
+
+        wait_until(killed, f"{name} to be away")
 
     def move(self, names, host, *flags):
         status = self.cli("migrate", *names, "--to", host, *flags)

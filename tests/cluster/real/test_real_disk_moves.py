@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import signal
 
 import pytest
 from faults.catalogue import MODES
@@ -104,7 +103,7 @@ def test_a_lent_guests_writes_are_on_its_sources_disk(cloud, keeper_dies):
         cloud.network.heal()
         write_on_loan(id)
         if keeper_dies:
-            os.kill(cloud.processes_of("db", "a")["keeper"], signal.SIGKILL)
+            cloud.kill_while_lent("db", "keeper")
             write_on_loan(id)
         cloud.hosts["b"].kill()
         ledger.wait_for_answers(2)

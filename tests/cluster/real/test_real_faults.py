@@ -10,7 +10,6 @@ import signal
 import subprocess
 
 import pytest
-from faults.rig import FaultPoints
 from harness import MIB, wait_until
 
 from .rig import Scribes, thorough
@@ -27,17 +26,22 @@ def pair(qemu):
 
 
 @contextlib.contextmanager
-def held_at(qemu, host, point):
-    """Moves the pair to `b`. The block runs while that host's agent stands at the point."""
-    points = FaultPoints(qemu.hosts[host])
-    points.arm(point)
+def held_at(qemu, host, point, both=False):
+    """Moves the pair to `b`. The block runs while that host's agent stands at the point.
+
+    With `both` the other agent stands too, so it calls no guest home, however slow the block is.
+    """
+    others = [each for name, each in qemu.hosts.items() if both and name != host]
+    reached = qemu.hosts[host].stop_at(point, also=others)
     command = qemu.cli.daemon(qemu.directory / "migrate", "migrate", *PAIR, "--to", "b")
     with command:
-        wait_until(points.holding, point)
-        points.disarm(point)
+        reached()
+        for each in others:
+            each.freeze_agent()  # For its wait.
         yield
-        if qemu.hosts[host].running():
-            points.release()
+        for each in (qemu.hosts[host], *others):
+            if each.running():
+                os.kill(each.pid, signal.SIGCONT)
         for each in qemu.hosts.values():
             if not each.running():
                 each.start()
@@ -84,11 +88,13 @@ def assert_all_ends(qemu):
 )
 def test_a_kill_during_a_move_costs_no_connection_and_no_write(pair, victim, on, holder, point):
     with Scribes(pair, PAIR) as scribes:
-        with held_at(pair, holder, point):
+        with held_at(pair, holder, point, both=victim != "agent"):
             if victim == "agent":
                 pair.hosts[on].kill_agent()
             else:
-                os.kill(pair.processes_of("child", on)[victim], signal.SIGKILL)
+                pids = pair.processes_of("child", on)
+                os.kill(pids[victim], signal.SIGKILL)
+                wait_until(lambda: pids["keeper"] not in pair.hosts[on].followers(), "its end")
         owner, _ = owner_once_settled(pair, PAIR)
         assert victim == "agent" or owner == "a"
         scribes.wait_for_answers()
@@ -98,10 +104,16 @@ def test_a_kill_during_a_move_costs_no_connection_and_no_write(pair, victim, on,
 
 @pytest.mark.parametrize("victim", ["qemu", thorough("keeper")])
 def test_a_guest_that_has_leave_outlives_its_process_on_the_source(pair, victim):
+    """The source sees the death, and is then kept from taking back what `b` is slow to confirm."""
+    a, b = pair.hosts["a"], pair.hosts["b"]
     pid = pair.processes_of("child", "a")[victim]
     with Scribes(pair, PAIR):
-        with held_at(pair, "b", "won"):
+        with held_at(pair, "b", "won", both=True):
             os.kill(pid, signal.SIGKILL)
+            for host, point in ((a, "reclaiming"), (b, "confirmed")):
+                reached = host.stop_at(point)
+                os.kill(host.pid, signal.SIGCONT)
+                reached()
         assert owner_once_settled(pair, PAIR) == ("b", "a")
     assert_all_ends(pair)
 

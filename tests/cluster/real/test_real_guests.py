@@ -241,8 +241,9 @@ def test_paused_guests_arrive_paused_with_the_same_bytes_and_sharing(qemu):
 
 def test_guests_outlive_their_agent_and_the_next_one_adopts_them(qemu):
     qemu.raise_family()
-    pids = {name: vm["pid"] for name, vm in qemu.vms().items()}
     with Scribes(qemu, FAMILY) as scribes:
+        # The fork gives the parent a new QEMU, which it has by the time it answers.
+        pids = {name: vm["pid"] for name, vm in qemu.vms().items()}
         qemu.hosts["a"].kill_agent()
         # That is more than it may owe an agent that is there.
         qemu.ask("cousin", "DEBUG", "POPULATE", 16 * MIB // PAGE, "meanwhile", PAGE)

@@ -8,7 +8,6 @@ import contextlib
 import itertools
 import os
 import random
-import signal
 import time
 
 import pytest
@@ -209,7 +208,7 @@ def test_a_lent_guest_outlives_its_process_on_the_source(drain, victim, owner):
     rig = drain.rig
     with judged(drain):
         drain.begin_long_loans("postcopy")
-        os.kill(rig.processes_of("child", "a")[victim], signal.SIGKILL)
+        rig.kill_while_lent("child", victim)
         drain.wait_for_answers_on_loan()
         if owner == "a":
             rig.hosts["b"].kill()
@@ -224,7 +223,7 @@ def test_a_lent_guest_outlives_its_keeper_and_its_destination_at_once(drain):
     rig = drain.rig
     with judged(drain):
         drain.begin_long_loans("postcopy")
-        os.kill(rig.processes_of("child", "a")["keeper"], signal.SIGKILL)
+        rig.kill_while_lent("child", "keeper")
         rig.hosts["b"].kill()
         drain.scribes.wait_for_answers()
         drain.heal()

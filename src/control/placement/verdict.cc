@@ -36,8 +36,10 @@ Migration await_end(const Client& client, Migration last, const Patience& patien
     last = status;
     const bool overdue =
         patience.deadline && now > *patience.deadline && status.state() != Migration::RELEASING;
+    // A destination syncs the disks that have come before it confirms, and again before it says so.
+    const Duration for_syncs = status.disk_bytes() > 0 ? 5s : 0s;
     return (!on_status || on_status(status)) && !overdue &&
-           now - unconfirmed_since < patience.for_confirmation;
+           now - unconfirmed_since < patience.for_confirmation + for_syncs;
   });
   if (!watched.ok()) last.set_reason(last.reason() + ", and the outcome is not known");
   return last;

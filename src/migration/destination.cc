@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/resources.h"
 #include "migration/codec.h"
 #include "migration/policy/admission.h"
+#include "migration/turns.h"
 
 namespace caravan {
 namespace {
@@ -202,10 +204,15 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   heartbeat.set_registry_away(registry_away_);
   if (ticket_.disks && beats()) heartbeat.set_base_arriving(ticket_.disks->take_progress());
   if (!awaited_template_.empty()) heartbeat.set_awaited_template(awaited_template_);
+  std::vector<Turns::Arrival> arrivals;
   for (const GuestIndex guest : mortals()) {
-    if (!at_end(protocol_.loan(guest)) && !group()[guest]->execution().ready())
-      heartbeat.add_guests_unready(raw(guest));
+    if (at_end(protocol_.loan(guest))) continue;
+    const auto* const here = std::get_if<destination_loan::Borrowed>(&protocol_.loan(guest));
+    const bool had_turn = here != nullptr && (here->on_loan || importer_->offer().commit_each());
+    arrivals.push_back({guest, group()[guest]->execution().ready(), had_turn});
   }
+  for (const GuestIndex guest : Turns::unready_among(arrivals, usable_processors()))
+    heartbeat.add_guests_unready(raw(guest));
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->tick(heartbeat);
   wake(Duty::kWork);

@@ -298,9 +298,7 @@ bool Source::may_stand_together() const {
 }
 
 bool Source::takes_turn(GuestIndex guest) {
-  return !group()[guest]->mortal() || turns_.take(guest, now(), [&](GuestIndex other) {
-    return is<source_loan::Lent>(protocol_.loan(other));
-  });
+  return !group()[guest]->mortal() || turns_.take(guest, now());
 }
 
 // A guest without a loan can finish no reply.

@@ -30,7 +30,7 @@ A frame that is released after the lease has ended leaves under a stranger's MAC
 ## Turns
 
 The destination's heartbeats name the guests that are not ready. One stays at home until its QEMU there has mapped its frames, which keeps its size out of its pause.
-At most one leaves in 20 ms, and none while three are loading their states or running their first 100 ms. The first version counted only the loading. A profile then put 70% of all processor time
+At most one leaves in 20 ms, and none while [a few](real-guests-measured.md#the-drain) are loading their states or running their first 100 ms. The first version counted only the loading. A profile then put 70% of all processor time
 in QEMU, and [real-guests.md](real-guests.md) had measured a gain from longer turns. What the warm-up gains by itself has not been measured.
 
 Guests that cannot be lent take turns only with `--commit each`. If they commit together, each stands still until the last has come, so they leave at once, after the lent ones have passed their audits.

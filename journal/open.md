@@ -120,6 +120,7 @@ These are how Caravan is, and could be better.
 
 ### The commit
 
+- A lent QEMU guest is lost if its keeper and its agent on the source both die before leave, since one of them must hold its memory ([held-qemu.md](held-qemu.md#what-is-left)). P3 counts that as a crash of the source.
 - If the link or the source's agent dies between the leave and the last replies, the connections that wait are closed after about 2.5 s ([clients-stay-on-the-source.md](clients-stay-on-the-source.md)).
 - Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word. It may have acknowledged writes by then, so only an operator can choose the older copy.
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy. That source needs the record to settle its own copies if it returns, and `host delete --force` closes it if it does not.

@@ -57,3 +57,10 @@ Eight of those eleven, and two of the three, took our own `SIGSTOP` for a fault 
 - `Helm` needs the test's own process to run within about 2 s.
 - `test_a_dry_run_says_whether_it_fits_...` holds a rate that is measured for 0.6 s to a factor of two. It passed 12 times of 12 with stalls of up to 0.35 s.
 - `test_standstill.py` has limits on the real clock, which we kept.
+
+## Two more, on a starved machine
+
+| test | cause | mend |
+| --- | --- | --- |
+| `test_a_refusal_stands_though_its_source_could_not_record_it` | A command waits only 0.75 s for etcd to take [the end that it reports](bug-reported-abort.md), and etcd took 0.3 s for a read. | The command's output is a full pipe, so it cannot exit before the test has seen the write. |
+| Three that fill etcd, in `test_member_upkeep.py` | Copies of their large values raised the alarm when 2.5 of 4.2 MB were in use. Each further key then waited for a round of upkeep, and a rest four times as long. | All values but the first are small. |

@@ -1,7 +1,11 @@
 """An order whose answer is lost leaves nothing behind, or else says that it may have."""
 
 import contextlib
+import fcntl
+import json
+import os
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -155,6 +159,29 @@ def test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none(cluster):
     assert list(cluster.vms()) == names[:1]
 
 
+def drain_and_pass_the_refusal_on(cluster):
+    """A command leaves a slow etcd behind. This one cannot end yet, since its output is full."""
+
+    def is_over():
+        keys = etcdctl(
+            cluster, "operator", "get", "/caravan/migrations/", "--prefix", "--keys-only"
+        )
+        return re.search(rb"/(ending|final)\n", keys.stdout)
+
+    command = cluster.cli.command("drain", "a", "--to", "b", "-o", "json")
+    reading, writing = os.pipe()
+    with open(writing, "wb", 0) as full:
+        full.write(b"\n" * fcntl.fcntl(full, fcntl.F_GETPIPE_SZ))
+        drain = subprocess.Popen(
+            command, env=cluster.cli.environment, stdin=subprocess.DEVNULL, stdout=full
+        )
+    with drain, open(reading, "rb") as output:
+        wait_until(is_over, "the refusal to be passed on")
+        refusal = json.loads(output.read())
+    assert drain.returncode == REFUSED
+    return refusal
+
+
 @pytest.mark.parametrize("held_up", ["outcome", "final"])
 @pytest.mark.parametrize("closer", ["source", "destination"])
 def test_a_refusal_stands_though_its_source_could_not_record_it(cluster, closer, held_up):
@@ -166,7 +193,7 @@ def test_a_refusal_stands_though_its_source_could_not_record_it(cluster, closer,
         gate.close_at(host_call("close_migration"))
         # A drain to a host that has been missed is refused before it has a record.
         with unmissed(cluster, b) if closer == "source" else contextlib.nullcontext():
-            refusal = cluster.cli("drain", "a", "--to", "b", expect=REFUSED)
+            refusal = drain_and_pass_the_refusal_on(cluster)
         a.kill_agent()
         if held_up == "final":  # As if a member had died between the two writes of that call.
             etcdctl(

@@ -17,11 +17,17 @@ SMALL = ("--quota", "4MiB")
 
 
 def fill(etcd):
-    """Writes new keys until dropping history makes no room."""
-    member, numbers = next(iter(etcd)), itertools.count()
+    """Writes new keys until dropping history makes no room.
+
+    A write copies the values beside it. With large ones only, those copies would fill etcd time
+    after time, and each further key would wait for a round of upkeep.
+    """
+    member, numbers = next(iter(etcd)), itertools.count(1)
+    wait_until(lambda: etcd_of(member, "put", "/filler/0", input=FILLER), "the first key")
 
     def full():
-        etcd_of(member, "put", f"/filler/{next(numbers)}", input=FILLER)
+        puts = "".join(f"put /filler/{next(numbers)} {'x' * 8100}\n" for _ in range(25))
+        etcd_of(member, "txn", input=f"\n{puts}\n\n")
         return any("upkeep: etcd is full" in each.log() for each in etcd)
 
     wait_until(full, "etcd to fill up")

@@ -19,6 +19,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [drain-orders.md](drain-orders.md), [deadline-waves.md](deadline-waves.md), [deadline-crowds.md](deadline-crowds.md), [rolls-without-a-spare.md](rolls-without-a-spare.md) | The agent owns a drain; a deadline as its legs; rolling a full site |
 | [overload.md](overload.md) | How a crowded member keeps hosts from dialling the others, and gives none of them up |
 | [beacons.md](beacons.md) | How a member tells a dead host from one that waits in its queue |
+| [registry-goals.md](registry-goals.md) | Which goals for 10,000 hosts were missed, and what stands in their way |
 | [round-trips.md](round-trips.md) | What a drain asks the registry in series, and how a command reads ahead |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
 | [where-the-time-goes.md](where-the-time-goes.md) | A drain at full size, beside the least that its hardware needs |

@@ -52,7 +52,7 @@ A busy machine of 32 cores cannot answer these questions, so they go to separate
 [bench/fleet.md](../bench/fleet.md) has the answers. The copy, the batches and the ranks were measured only together. In the first start, 220,000 calls made 840,000 reads from memory, and 78,000 to 98,000 entries in the log.
 No etcd used over 1.5 cores in any case that was sampled. A wave's drains took about 34 entries each, and a restart of all agents 2.4 each.
 
-## What stands in the way
+## What stood in the way
 
 **New connections.** A member at rest finished 550 to 900 handshakes a second. Under load its queue of connections was full at 4,096, with thousands in it whose callers had already left, while it used 2 to 3 of its 8 cores.
 A host that waits for a second dials the next member, so a restart asks for up to 30,000 handshakes where 10,000 would do. That recovery took 77 s, and members wait only 30 s for a crowd.
@@ -67,7 +67,7 @@ What went wrong in the runs:
 - Loops of idle priority on the members' machines, which had helped an earlier review, made the first start about twice as slow.
 - In the first wave a leader whose writes took 274 ms gave up the lead, for no fault of its own. That took 0.1 s.
 
-[overload.md](overload.md) tells what came of the first two of these, which were next:
+[overload.md](overload.md) tells what came of the first two of these ideas, and [registry-goals.md](registry-goals.md) what is left:
 
 1. Have a host that is still shaking hands wait for its own member, and resume TLS sessions. Drop a queued connection whose caller has left. Wait for a crowd for as long as it keeps returning.
 2. Take `ration` and `sweep` out from under the lock that every call needs, and give the calls to etcd a poller of their own.

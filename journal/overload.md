@@ -1,7 +1,7 @@
 # An overload that must not feed itself
 
 **Problem.** At 10,000 hosts, a restart of all agents took 77 s and gave up 3,140 live hosts, and 348 of 1,000 drains failed. A member used only 2 or 3 of its 8 cores meanwhile,
-and its queue of new connections was full of callers who had left ([catalogue.md](catalogue.md#what-stands-in-the-way)).
+and its queue of new connections was full of callers who had left ([catalogue.md](catalogue.md#what-stood-in-the-way)).
 
 Every sign of load made more of it:
 
@@ -77,10 +77,12 @@ The restart made 130,000 calls, and cost the members' processes 360 processor se
   A member now keeps one patient dial in such a queue. A test shows that it gets through, but it has not run at this size.
 - In plain text, gRPC 1.51 did not close a dial that had been withdrawn while it waited for the server's first frame. During a TLS handshake it does.
 
-## What stands in the way
+## What stood in the way
+
+[registry-goals.md](registry-goals.md) has what still does.
 
 1. **The number of calls.** A restart makes 13 and a drain 45, and three members answer about 3,500 a second. A call is two or three trips to etcd, which share gRPC's one poller with the hosts' connections.
-   No call was removed, so a lone restart and a lone drain still put about 15 and 26 entries in the log. The next step is one call for a host's start, and one for each end of a drain.
+   No call was removed, so a lone restart and a lone drain still put about 15 and 26 entries in the log. One call for a host's start, and one for each end of a drain, were not built.
 2. **The runner's step.** It took about a second for at most 128 endings, so a hook of 2 s stayed 13 s in its step. A step still copies, plans and compares the whole roll. A record for each site would end that, and until then `kMostTurnsAtOnce` has room to double.
 3. **An agent that answers late fails its drain,** though the registry has just heard it. That was the cause of 58 of the 82 drains that did not commit, and probably of the other 24, whose spare was on the same starved machine.
 4. **`vm list`** took 5 to 6 s as a table and 7 to 10 s as JSON, where it had taken 10 to 12. The command computes for 4 to 5 s of that, and reads 200 pages of records in series.

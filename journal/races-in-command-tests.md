@@ -44,6 +44,13 @@ Eight of those eleven, and two of the three, took our own `SIGSTOP` for a fault 
 | `Fleet.roll` | A short roll can end between two looks for its runner. | An ended roll counts as begun. | no |
 | `test_migrations_share_workers_...`, `test_a_listing_can_go_by_...` | Each read once what is only soon true. | They wait for it. | no |
 
+## Two more, on a starved machine
+
+| test | cause | mend |
+| --- | --- | --- |
+| `test_a_refusal_stands_though_its_source_could_not_record_it` | A command waits only 0.75 s for etcd to take [the end that it reports](bug-reported-abort.md), and etcd took 0.3 s for a read. | The command's output is a full pipe, so it cannot exit before the test has seen the write. |
+| Three that fill etcd, in `test_member_upkeep.py` | Copies of their large values raised the alarm when 2.5 of 4.2 MB were in use. Each further key then waited for a round of upkeep, and a rest four times as long. | All values but the first are small. In 12 runs on a busy machine, etcd was then full after 8 to 11 s, and at the first round. |
+
 ## What went wrong
 
 - We first started the page's drain slowly and then raised its rate. The planner had by then judged the guests too busy for waves, and lent none before the end.
@@ -57,10 +64,4 @@ Eight of those eleven, and two of the three, took our own `SIGSTOP` for a fault 
 - `Helm` needs the test's own process to run within about 2 s.
 - `test_a_dry_run_says_whether_it_fits_...` holds a rate that is measured for 0.6 s to a factor of two. It passed 12 times of 12 with stalls of up to 0.35 s.
 - `test_standstill.py` has limits on the real clock, which we kept.
-
-## Two more, on a starved machine
-
-| test | cause | mend |
-| --- | --- | --- |
-| `test_a_refusal_stands_though_its_source_could_not_record_it` | A command waits only 0.75 s for etcd to take [the end that it reports](bug-reported-abort.md), and etcd took 0.3 s for a read. | The command's output is a full pipe, so it cannot exit before the test has seen the write. |
-| Three that fill etcd, in `test_member_upkeep.py` | Copies of their large values raised the alarm when 2.5 of 4.2 MB were in use. Each further key then waited for a round of upkeep, and a rest four times as long. | All values but the first are small. |
+- A destination that has refused closes the record after 2 s, so a command must pass that refusal on sooner.

@@ -48,7 +48,7 @@ Pages are now eight times as long, each is decoded while the next is fetched, an
 | As a table | 5.7 to 7.3 s | 3.5 to 4.7 s |
 | As JSON | 6.4 to 7.6 s | 4.2 to 5.1 s |
 
-It costs a short list one more round trip, and a long one about a fifth more processor time. Fetching the rosters beside the records is next.
+It costs a short list one more round trip, and a long one about a fifth more processor time. The rosters are still fetched after the records.
 
 While that was set up, a list of 405,000 VMs whose hosts were alive, but had no valid roster and did not answer, had not ended after nine minutes. By the code, it reads each such VM's record again in a call of its own.
 

@@ -54,6 +54,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [reports.md](reports.md) | Saying what became of a migration when its source cannot |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [rolls.md](rolls.md) | Where a roll puts VMs, so that each moves once and none pile up; how rules are kept |
+| [roll-waits.md](roll-waits.md) | Where a host's turn waited, and why one runner still steps all sites |
 | [roll-doublings.md](roll-doublings.md) | What a roll stores of the VMs that it puts together, so that it cannot go stale |
 | [templates.md](templates.md) | Keeping templates on disk, copying them between hosts, and guarding the last copy |
 | [hosts.md](hosts.md) | Deleting a host that may only be cut off, listing 40,000 VMs, and clients of Redis Cluster |
@@ -114,6 +115,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | [slow-hosts.md](slow-hosts.md) | Three ways in which the planner took something else for a slow link, and 4,000 guests |
 | [four-thousand.md](four-thousand.md) | Where 4,000 guests spend their time, and the default on mixed hosts |
 | [streams.md](streams.md) | Streams without the host's lock |
+| [profile-of-a-fast-drain.md](profile-of-a-fast-drain.md) | Where a fast drain's processors, stalls and idle start go |
+| [last-gains-on-a-fast-link.md](last-gains-on-a-fast-link.md) | Digests that waited, a buffer too large for the cache, and what stands in the way of each goal for speed |
 | [streams-without-locks.md](streams-without-locks.md) | Pins and first landings without a lock, huge pages in runs, and why streams own no blocks |
 | [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
@@ -121,6 +124,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [lineage.md](lineage.md) | Private pages cross as differences from their template |
 | [busy-clients.md](busy-clients.md) | Which loans busy clients end, and what a lone client costs |
 | [more-bases.md](more-bases.md) | Differences from a fork's parent, the last sending and the last checkpoint, on real guests too |
+| [line-sums.md](line-sums.md) | Sending a stale page again as its lines: built, measured and left out |
 | [one-template-from-many.md](one-template-from-many.md) | Sources that bring one template at once |
 | [splits-in-batches.md](splits-in-batches.md) | Why guests that split fast lost work, with or without a drain |
 | [differences.md](differences.md) | Small writes go back as lines |

@@ -65,6 +65,10 @@ when waiting for a neighbour could not help, since a save is an outage.
 | The agent's own unit sends SIGPWR if systemd is `stopping` | Chosen. It needs no setting, and leaves no cordon, since nobody would lift it. |
 | To move VMs at a shutdown | Off by default, since neighbours share a battery. With `shutdown_deadline` the agent gives itself the order of `drain --to-disk --deadline`, and then saves whatever is left. |
 
+**A far deadline gave up its link after 2 s.** From then on, one forecast that calls a VM late sends it to the disk for good. On a starved machine that stood still for up to 1.5 s at a time,
+drains with ten minutes to go were cancelled within seconds, and saved VMs that could have moved. The link's trial is now at least a fifteenth of the deadline, which changes nothing up to 30 s, and
+takes no more than that share from the disk. A standstill after the trial can still cost a move, though never a VM.
+
 The VMs that a rule selects are [always saved](drain-orders.md#rules-at-a-shutdown).
 
 ## What a failed move has left
@@ -80,8 +84,7 @@ a power cut in the middle of a drain leaves. And a takeover that waited for the 
 
 - Such copies have a file of their own, written after the host's VMs. It may stay for days, and would otherwise keep the whole save on the disk.
 - A copy in a file is never taken back by itself, even if its destination has refused it, since the file may be from an old disk (P13).
-- **A copy whose commit no member settles is still not saved.** To put it in quarantine from outside was tried, and saved both copies. But the loan goes on over the link, and the
-  source crashed as it applied a checkpoint to the guest that the file had replaced. The protocol itself must first end the loan and give the copy up, as it does at a cancel.
+- [A copy whose commit no member settles](bug-shutdown-in-a-commit.md) is put in quarantine by the protocol, and is then saved like any other.
 - A check found that such a file could be revived twice, and take its VM back in time unasked. A second revival now needs `--force`, as a second resume does.
 - Copies that are revived one by one no longer share anything but their template.
 - Damage to a file's pages shows only at the load, when the revival is on record already.
@@ -116,6 +119,28 @@ These are of 004da969 on a quiet virtual machine with 32 cores, one run each:
 That disk has no one speed. At 1/8 it took the first three quarters at 2.6 GB/s or more, and the last at 0.8 GB/s. The audit is not to blame, since at 1/4 it had twice the work
 and ended within 1.1 s. The dry run writes for a second, and so sees only the first speed.
 
+In bc2b5fee a dry run writes for up to 10 s, and takes its rate from the second half. `bench/save` there writes its probe while the save still has its blocks, and touches
+as much memory before the resume. Nothing in the writer or the loader had changed. These ran in this order on a machine of the same kind, and the last has pages that compress:
+
+| lumenfield at | 1/4 | 1/4 | 1/4 | 1/8, with etcd's program as content | goal |
+| --- | --- | --- | --- | --- | --- |
+| file over footprint | 1.013 | 1.031 | 1.008 | 0.53 | 1.02 |
+| save, and the disk's writing, s | 11.8, 24.6 | 23.8, 25.9 | 8.7, 25.6 | 3.6, 8.5 | |
+| resume, and the disk's reading, s | 10.3, 9.0 | 10.7, 9.4 | 11.0, 10.3 | 3.3, 5.1 | |
+| resume over the disk | 1.15 | 1.13 | 1.07 | 0.65 | 1.15 |
+| touching that much memory, s | 3.9 | 0.5 | 0.6 | 0.3 | |
+| the dry run's error | +109% | -11% | -4% | -29% | 20% |
+
+- **The resume keeps up with the disk if the machine has had its memory before.** The 2.17 above had no such warming. That is the likely cause, and was not shown by a pair of runs.
+- **A save's ratio to this disk means little.** The same save took 8.7 to 23.8 s. The disk seems to write blocks that it has had three times as fast as new ones, which would
+  also explain the +109%: that dry run got new blocks, and left them to the save. The slowest save had the most time to write pages twice, and so missed the goal for the file.
+- Packing about halves the file, and the resume then beats the disk's plain reading.
+- The forecast leaves out the 0.4 to 0.9 s outside the writer, which is most of the last run's error.
+
+**The longer dry run stayed out of the tree.** It met the goal in two runs of four and had the worst error of all in a third, and the two designs were never run by turns.
+It also keeps the VMs busy for ten times as long, and a real `drain --to-disk` without a deadline is refused meanwhile. 35dc9543 has it with three mends, which were compiled and never run:
+a deadline keeps the trial of 1 s, a shutdown cuts it short, and a host that is written out early takes its rate from the whole trial.
+
 The figures before those were taken on a busy machine. These are three alternate runs of lumenfield at 1/32, which is 2.26 GiB, on 32 cores at a load of 165 to 316,
 and a disk of about 0.8 GB/s. The later build also has the receiver that lands pages without locks.
 
@@ -148,9 +173,26 @@ The agent logs its phases. In the best of those runs:
 by far the largest item in its profile. Making those 500 ms ahead gained nothing, at 7.2-10.9 s against 7.7-11.4 s, and was dropped. At 1/16 that clearing was 60% of the loaders' samples, at about 0.5 GB/s for each core.
 `bench/save` therefore now times the first touch of as much memory too.
 
+## Where each goal stands
+
+The figures are those of the two tables from quiet machines. None is at full size, and none is from a physical disk.
+
+| goal | measured | what stands in the way |
+| --- | --- | --- |
+| The file is 1.02 times the footprint | Met in four runs of six. The others had 1.024 and 1.031. Pages that compress gave 0.53. | A page that is written during the save is appended twice. The two misses were the two slowest saves, at 20 and 24 s. |
+| A save takes 1.15 times the disk's time | Met in five runs of seven, and missed with 1.23 and 1.34. That does not show the goal to be met. | The same save took 8.7 to 23.8 s on that virtual disk, so the yardstick varies by more than the margin. Caravan's own cost outside the writer is 0.4 to 0.9 s. |
+| A resume takes 1.15 times the disk's time | Met in all four runs into memory that had been touched, and in two of three without. The third had 2.17. | The first touch of memory, which took up to 3.9 s for 18 GiB by itself. A host that has just booted may pay it. |
+| VMs answer within 2 s, and their pages follow | **Not built.** | [P13](#resuming-once) forbids running from a file before all of it has been checked, and reading 18 GiB took 8.5 to 10.3 s. The tables are ready after 0.22 to 0.56 s. |
+| The dry run is within 20% | **Missed.** It was 36%, 43% and 68% too short. | One second sees only the disk's cache, at 2.6 GB/s, where the save ends at 0.8 GB/s. Ten seconds gave +109%, -11%, -4% and -29%. |
+
 ## Metrics
 
 A rebalance took a host with saved VMs for an empty one, and filled the room that they need to resume. It now leaves such a host out. Other placement relies on the drain's cordon.
 
 `can_be_emptied` used to ask for one neighbour, so at 56% full it was 0 for every host, and its alert never ended. It now fills up to 16 neighbours with VMs of the mean size.
 The times are bytes over the rate of the last save or the largest recent migration, and a host without a migration borrows its site's slowest. A restart forgets those rates.
+
+## Restaged tests
+
+- `lose_the_registry_at` stops the source at `reclaiming` too. If the destination was slow after its commit, the source could take the VM back before the test had killed etcd.
+- `assert_no_leaks` and `store_bytes` wait for an answer of each agent. They took an agent that was silent for 1.5 s for one without templates, or without a store.

@@ -146,6 +146,23 @@ TEST_F(Draining, OutlastsAnOutageOfTheRegistryBetweenTwoWaves) {
   EXPECT_EQ(whole_of(await_last_leg(source, id)).committed_vms_size(), 2);
 }
 
+TEST_F(Draining, TheOnlyNeighbourGetsEveryWaveThoughEachCommitIsSlow) {
+  const Names vms = make_guests(4, 0.5);
+  order.set_destination(destination.name());
+  order.set_deadline_ms(60'000);
+  for (size_t i = 0; i < vms.size(); ++i)
+    (*order.mutable_priorities())[vms[i]] = static_cast<int64_t>(i);
+  give(source);
+  const auto& waves = world.oracle.moves();
+  for (size_t wave = 1; wave <= vms.size(); ++wave) {
+    ASSERT_TRUE(world.await([&] { return waves.size() == wave && waves.back().accepted; }, 10s));
+    etcd_cuts(destination) = 1;
+    world.scheduler.sleep(1500ms);
+    etcd_cuts(destination) = 0;
+  }
+  EXPECT_EQ(whole_of(await_last_leg(source, id)).committed_vms_size(), 4);
+}
+
 // The flags are drawn together. The source knows nothing true of its neighbours' room, and one of
 // them fails, but one that is sound could take everything.
 class DrawnOrders : public testing::TestWithParam<int> {};

@@ -15,7 +15,9 @@ With `--commit each`, the source's VMs that had never left stayed busy, and were
 The event comes after the host's other VMs are saved, so the registry has had that time too.
 
 **Tests.** That test, with each host alone and both, before the commit and before the list, and another for a destination whose agent has restarted. Two more let the other host stay up: it runs the VM once the registry is back, and its word frees the saved copy.
-These nine cases passed 20 times each, at a load of 100 to 480. `WhenItsHostGoesDown` has the rules.
+Nine such cases passed 20 times each, at a load of 100 to 480. `WhenItsHostGoesDown` has the rules.
+Four then passed 80 times of 80, eight at once on two busy cores, and with the source held back from `reclaiming` 79 times of 80, ten at once.
+In the other run the destination was too starved to greet for 10 s, so the drain was refused before the test's staging began.
 
 A tenth case, at the fault point `confirmed`, was a wrong guess. The destination has the registry's answer by then, so the move commits and the VM is saved as its own.
 

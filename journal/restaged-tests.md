@@ -8,3 +8,14 @@ beside the test that it replaced. Its verdicts are model-labelled, and come from
 | `test_a_takeover_that_waits_for_the_registry_does_not_cost_the_other_vms` | It is `test_a_source_takes_back_what_a_destination_has_saved_beside_its_own_vms` now, since a shutdown [no longer waits](bug-shutdown-in-a-commit.md). | Stricter. The host's own VM must still be saved and resume. The agent must now end by itself, and the moving VM must run too. `tests/sim/stopping_test.cc` holds an agent that is only stopped to its wait. |
 | `test_refusal_sweep.py`, dbefce26 | The tracer leaves after 30 s if it has refused fewer than five calls. | A little looser, and only for a command that has taken 30 s. A slower round of refusals would now pass, and the remaining chores meet no refusal. The limit of 60 s and the assertions stand. |
 | `assert_no_leaks` and `store_bytes`, 94b5b3ea | They wait for each agent's answer, and take the templates from it. | As strict. Every frame must still go back. |
+| The fault tests that strike at `lent`, 973e21a0 | They strike at the audit if no guest was lent before it. | A little looser. A relay that never lent early would pass them, and the trickle would then meet only the audit's loan. `test_one_stream_stalls_and_then_a_cut_hides_it` still needs the early loan, for `postcopy`. |
+| The fault tests' clients and last checks, 973e21a0 | If the source is silent, clients also learn addresses from a listing of the destination alone. The last checks run side by side. | As strict for the VMs. The limit no longer includes a listing's wait for the silent host. |
+| `lose_etcd_before_leave`, b18a1651 | The members are frozen, the source goes on, and then they are killed. | As strict. The outage is counted from the freeze. |
+| `Host.copies`, 670f1fa9 | It waits for the host's figures. | As strict. |
+| `hasten`, 90914248 | It accepts a drain that has committed meanwhile. | As strict. Its callers still prove that they acted in mid-drain. |
+| `test_vms_leave_by_priority_and_go_on_after_the_deadline`, d8a66cee | The first VM must be in time unless the dry run's own rate and round trip need over 30 s. | Looser where the dry run reports under about 180 kB/s, so one that measured far too little would pass. |
+| `on_terminal`, d8a66cee | The command gets the default signals. | As strict. |
+| `test_a_refusal_stands_though_its_source_could_not_record_it`, 9e4626bc | A full pipe keeps the command from ending until the refusal is on record. | A little looser. It no longer shows that the command waits for that write by itself. |
+| `fill` in `test_member_upkeep.py`, 9e4626bc | It writes smaller values. | As strict. It ends at the same line of the log. |
+| Four tests of real guests, 2c2e08ca | A process is killed while both agents stand, or while its guest is known to be away. Clients wait longer for ARP. | As strict, with the same assertions. The kills no longer meet a running peer by chance. |
+| `Turns`, 18bcad1a | The number of guests that warm up goes by the processors. | As strict. It states the new rule as exactly as the old. |

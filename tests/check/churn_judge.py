@@ -51,7 +51,7 @@ class History:
         found = [
             each for each in self.events["command"] if tuple(each["words"][: len(words)]) == words
         ]
-        return [each for each in found if not life or life in each["lives"].values()]
+        return [each for each in found if not life or life in each.get("lives", {}).values()]
 
     def listings(self):
         for command in self.commands("vm", "list"):

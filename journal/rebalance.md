@@ -20,6 +20,8 @@ I also tied the noise to the VMs' names, in the hope that a dry run and the run 
 
 **Families.** Ten clones that share nearly everything can be "balanced" with an empty host by copying them there, which doubles their memory and frees almost none. So a family is parted only if that frees what it copies, or VMs wait.
 
+**A busy host was left out.** On a starved machine the full host missed the 1.5 s that a question gets, so the command found the others even, moved nothing and exited with 0. It now waits for an agent that is only busy, as a drain does.
+
 **Cost.** At first each candidate was judged over all the site's hosts, and a site of 100 hosts and 3,750 VMs took 7.5 processor seconds. A step now looks at the twelve fullest and the twelve emptiest, which made that 0.6 s for one pass, and 3 s for 400 hosts.
 
 **Several hosts in one drain.** Cordoning them all first would have been simplest, but a refusal must leave a cordon as it was. So each drain leaves the others out of its candidates. They are admitted in turn, so that each sees

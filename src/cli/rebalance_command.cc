@@ -140,7 +140,7 @@ class SiteJob {
     layout_ = {};
     left_out_.clear();
     for (const api::Host& host : map_in_parallel(hosts, [&](const api::Host& each) {
-           return takes_vms(each) ? ask_agent(client_, each) : each;
+           return takes_vms(each) ? ask_agent(client_, each, /*patiently=*/true) : each;
          })) {
       // One with saved VMs looks empty, and needs that room for them.
       if (takes_vms(host) && host.vms_saved() == 0) {

@@ -43,6 +43,16 @@ Eight of those eleven, and two of the three, took our own `SIGSTOP` for a fault 
 | Six assertions on an agent's log | It is written in the background. | `wait_for_log`. | no |
 | `Fleet.roll` | A short roll can end between two looks for its runner. | An ended roll counts as begun. | no |
 | `test_migrations_share_workers_...`, `test_a_listing_can_go_by_...` | Each read once what is only soon true. | They wait for it. | no |
+| `test_refusal_sweep.py`, for a running agent or member | strace stops every call of every thread. Starved, that alone broke a migration's link five times, with no call refused, and it was committing 4 s after the test had given up. | The limit stays. A tracer that has refused fewer than five of a command's calls leaves at half of it. | yes, once in CI |
+| `test_a_hook_is_stopped_in_time_...` | **The product.** An overdue hook was signalled only after a search of all processes, which we infer took over 3 s. | Its process group is stopped first. | yes |
+| `test_vms_leave_by_priority_...` | **The product.** The second slow commit [stranded the last wave](deadline-waves.md#other-choices). | Another pardon. | yes |
+
+## Two more, on a starved machine
+
+| test | cause | mend |
+| --- | --- | --- |
+| `test_a_refusal_stands_though_its_source_could_not_record_it` | A command waits only 0.75 s for etcd to take [the end that it reports](bug-reported-abort.md), and etcd took 0.3 s for a read. | The command's output is a full pipe, so it cannot exit before the test has seen the write. |
+| Three that fill etcd, in `test_member_upkeep.py` | Copies of their large values raised the alarm when 2.5 of 4.2 MB were in use. Each further key then waited for a round of upkeep, and a rest four times as long. | All values but the first are small. In 12 runs on a busy machine, etcd was then full after 8 to 11 s, and at the first round. |
 
 ## What went wrong
 
@@ -57,3 +67,4 @@ Eight of those eleven, and two of the three, took our own `SIGSTOP` for a fault 
 - `Helm` needs the test's own process to run within about 2 s.
 - `test_a_dry_run_says_whether_it_fits_...` holds a rate that is measured for 0.6 s to a factor of two. It passed 12 times of 12 with stalls of up to 0.35 s.
 - `test_standstill.py` has limits on the real clock, which we kept.
+- A destination that has refused closes the record after 2 s, so a command must pass that refusal on sooner.

@@ -9,8 +9,8 @@
 #include "agent/disks/vm_disks.h"
 #include "agent/migrations/migration_options.h"
 #include "agent/vms/quarantine.h"
+#include "migration/evidence/evidence.h"
 #include "migration/policy/wave_planner.h"
-#include "registry/records/evidence.h"
 #include "registry/records/validation.h"
 
 namespace caravan {
@@ -352,6 +352,19 @@ void Migrations::finish_takeovers() {
     }
     host_.lock.wait_until(words_given, kSilenceLimit);
   } while (!none_waits());
+}
+
+void Migrations::leave_unsettled(const std::string& id, const std::string& reason) {
+  MutexLock lock(mutex_);
+  const auto from_here = outbound_;
+  const auto to_here = inbound_;
+  lock.unlock();
+  for (const auto& [each, outbound] : from_here) {
+    if (migration_of(each) == id) outbound->tell(protocol::GoingDown{reason});
+  }
+  for (const auto& inbound : to_here) {
+    if (inbound->id() == id) inbound->tell(protocol::GoingDown{reason});
+  }
 }
 
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {

@@ -4,14 +4,14 @@ import os
 import shutil
 
 import pytest
-from harness import BIN, ROOT, output_of, wait_until
+from harness import BIN, wait_until
 from harness.documents import commands_by_heading
-from harness.package import FIRST_RELEASE, LAST_RELEASE
+from harness.package import FIRST_RELEASE, LAST_RELEASE, build_package
 from harness.systemd import SystemdMachine
 
 pytestmark = [
     pytest.mark.skipif(os.geteuid() != 0, reason="it needs root, to boot a machine"),
-    pytest.mark.xdist_group("systemd"),  # So the packages are built once.
+    pytest.mark.xdist_group("systemd"),  # So the package is built once.
 ]
 
 INSTALL = "dpkg -i /srv/new/*.deb"
@@ -22,9 +22,7 @@ MEMBER = 'name = "one"\nlisten = "127.0.0.1:2379"\nmembers = "one=127.0.0.1:2380
 @pytest.fixture(scope="module")
 def packages(tmp_path_factory):
     folder = tmp_path_factory.mktemp("packages")
-    output_of(ROOT / "packaging/build-deb", BIN, folder / "new")
-    for name, release in {"first": FIRST_RELEASE, "last": LAST_RELEASE}.items():
-        output_of(release / "../../packaging/build-deb", release, folder / name)
+    build_package(folder / "new")
     shutil.copy(BIN / "caravan", folder)
     yield folder
     shutil.rmtree(folder)
@@ -99,7 +97,8 @@ def test_vms_outlive_all_that_is_done_to_the_unit_and_the_package(machine):
         assert [vm["state"] for vm in machine.caravan("vm list")] == ["running"] * len(vms)
 
 
-def test_an_upgrade_shelters_the_vms_of_the_release_and_strands_no_member(machine):
+def test_an_upgrade_shelters_the_vms_of_the_release_and_strands_no_member(machine, packages):
+    build_package(packages / "first", FIRST_RELEASE)
     # A stock Debian has no setting that answers dpkg's questions.
     machine("rm -f /etc/dpkg/dpkg.cfg /etc/dpkg/dpkg.cfg.d/*; dpkg -i /srv/first/*.deb")
     machine("echo '# Ours.' >>/etc/caravan/operator.toml")
@@ -130,7 +129,8 @@ def make_a_member(machine):
     machine(f"echo '{MEMBER}' >>/etc/caravan/etcd.toml; systemctl enable --now caravan-etcd")
 
 
-def test_the_package_replaces_the_last_release_under_its_member_and_its_vms(machine):
+def test_the_package_replaces_the_last_release_under_its_member_and_its_vms(machine, packages):
+    build_package(packages / "last", LAST_RELEASE)
     machine("rm -f /etc/dpkg/dpkg.cfg /etc/dpkg/dpkg.cfg.d/*; dpkg -i /srv/last/*.deb")
     make_a_member(machine)
     make_a_host(machine)

@@ -14,8 +14,10 @@ FIRST_RELEASE = RELEASES / "0.1.0/build/bin"
 LAST_RELEASE = RELEASES / "0.2.0/build/bin"
 
 
-def build_package(folder):
-    output_of(ROOT / "packaging/build-deb", BIN, folder)
+def build_package(folder, release=None):
+    """Packs the programs under test, or a release's. Compressing them hard would take long."""
+    script = (release / "../.." if release else ROOT) / "packaging/build-deb"
+    output_of(script, release or BIN, folder, env=os.environ | {"DPKG_DEB_COMPRESSOR_LEVEL": "1"})
     return next(folder.glob("*.deb"))
 
 

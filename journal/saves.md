@@ -196,3 +196,5 @@ The times are bytes over the rate of the last save or the largest recent migrati
 
 - `lose_the_registry_at` stops the source at `reclaiming` too. If the destination was slow after its commit, the source could take the VM back before the test had killed etcd.
 - `assert_no_leaks` and `store_bytes` wait for an answer of each agent. They took an agent that was silent for 1.5 s for one without templates, or without a store.
+- `test_systemd.py` built three packages in its first test, which took 235 s of that test's 240 on two starved cores. Each release's is now built by the test that installs it. Light compression
+  cut a package from 36 processor seconds to 20.

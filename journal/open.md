@@ -146,6 +146,8 @@ These are how Caravan is, and could be better.
 ### Rolls and rules
 
 - The search for a split is exhaustive up to ten VMs on four hosts. Beyond that it can miss one that only just fits.
+- A runner that is killed while it searches for an overdue hook's processes leaves that hook stopped, and not ended. This was read in the code, and has no test.
+- A deadline's forecast cannot foresee a standstill, so a starved host can lose a VM that was called in time: 3 of 180, in one run of six ([deadline-crowds.md](deadline-crowds.md#the-goals)). Only a starved run of `test_no_fork_that_was_called_in_time_is_lost` shows it.
 - A frozen source that never hears of `fleet cancel` can still commit. The command then exits with 5.
 - A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)). The guide says so, and `--max-parallel` is only an upper limit.
 - Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label. The promise is of commands that start a move.

@@ -92,7 +92,7 @@ We read them for what assumes a quick machine, and had them sleep for 3 or 4 s w
 - A client gave up on ARP after 3 s. It now waits as long for that as for an answer.
 
 All 30 passed at a load of 400. At 650 to 900, where one clone took up to 30 s, the demo and the three tests of loans were still making progress when their 240 s ran out. The loans did so with either limit on turns.
-All four then passed at a load of 330 to 560, with the final limit.
+With the final limit, which is four on those 17 cores, they passed at a load of 330 to 560, and all 30 at 170.
 
 One of those runs found a fault of the product. A destination syncs a disk twice in a commit, and there it needed 2.6 s from `won` to its word. The command waited for only 1 s with `unconfirmed`, and exited with 5 just before the move committed.
 It now waits 5 s more if disks move. With the destination stopped at `confirmed` for 2 s, the old command gave up and the new one reported the commit. That check depends on time, so it is not among the tests.

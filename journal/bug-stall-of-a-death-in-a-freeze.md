@@ -23,3 +23,12 @@ To ask on every tick would cost system calls for each guest. To count every stan
 
 **Tests.** `Stall.BeginsAtADeathThatIsUnseenAsTheGuestIsReturned` and `Stall.AndAsAGuestWithLeaveIsEnded` reported 0.4 ms without the fix, for a stop of 150. With it, 6,000 seeds and all 778 scripted tests pass.
 The seed itself takes that path only at f729567a, and was not run again there.
+
+## The news of a death came just too late
+
+**How it showed.** Seed 11719 at 0a21cf48 reported 6 ms for a stop of 35. The lent guest's process was killed, and the destination saw the exit 40 ms later.
+
+**Cause.** The drain was aborted before the next heartbeat. So the wait was first told with the guest's return, which came just behind the destination's abort, and by then the source's report took no more news.
+
+**Fix.** The report still takes the waits that come with a return. The seed passes, and is one of those that CI runs.
+A return that the source never reads is still missed, so the figure can be short by the time that a pulse needs to be missed. To carry the waits in `Failing` would close that, and was not built.

@@ -9,6 +9,8 @@ Here `lumenfield` is at 1/4 (17.9 GiB) and `dense` at 1/16 (17.5 GiB). The limit
 In `linked`, both agents were idle for 0.36 to 0.38 s between the end of the destination's audit and the commit.
 The digests of forty guests of 4 GiB are 1,280 messages, which take turns with checkpoints on the way back. After a small message of checkpoints that lane pauses for 1 ms, to let more gather, and it did so even while digests waited.
 Now it makes no pause then. That is one line, and the wait fell to 0.02 s.
+Without any pause while digests waited, a simulated crowd of 219 small guests took 0.451 s where pre-copy took 0.421, which `Range.EveryModeKeepsEveryPromise` forbids. So the pause is left out only before a slice that others of its guest follow.
+That is 31 of 32 slices in `linked`. The figures here are from before that narrowing.
 
 | `linked`, second series | seconds | worst stall, ms |
 | --- | --- | --- |

@@ -89,6 +89,14 @@ bool leaves_by_another_interface(const std::vector<Attachment>& all, Endpoint pe
          });
 }
 
+// Connecting a datagram socket sends nothing.
+bool is_chosen_anyway(Endpoint peer, Endpoint own) {
+  const Fd probe(::socket(peer.is_ipv6() ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  SocketAddress address = peer.to_sockaddr();
+  return ::connect(probe.get(), address.get(), address.size) == 0 &&
+         Endpoint::of_socket(probe).with_port(0) == own.with_port(0);
+}
+
 SocketAddress as_ipv6(Endpoint ipv4) {
   SocketAddress address{.size = sizeof(sockaddr_in6)};
   const SocketAddress plain = ipv4.to_sockaddr();
@@ -117,6 +125,8 @@ std::optional<Endpoint> source_towards(Endpoint peer, Endpoint own) {
       own.is_loopback() != peer.is_loopback()) {
     return std::nullopt;
   }
+  // The rest takes a lock of the kernel's, which is held for as long as any interface is changing.
+  if (own.is_loopback() || is_chosen_anyway(peer, own)) return own.with_port(0);
   const std::vector<Attachment> all = read_attachments();
   if (is_on_another_network(all, peer, own) || leaves_by_another_interface(all, peer, own))
     return std::nullopt;

@@ -25,7 +25,8 @@ bool Participant::produce(Lane lane, Message& message) {
     message.clear();
     if (produce_more(lane, message)) {
       checkpoints_turn_bytes_ = message.wire_bytes();
-      message.can_gather = false;  // The digests would wait for the pause.
+      // A large guest's digests come in many slices, and each would wait for the pause.
+      if (bulk_.front().digests().more()) message.can_gather = false;
       bytes_sent_ += message.own_bytes();
       return true;
     }

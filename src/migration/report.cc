@@ -92,8 +92,9 @@ void Report::hear(const wire::Header& header) {
   if (lent != nullptr && !lent->standing_until) stalls_.run_there(guest, source_.now());
 }
 
+// A guest's return may come just behind the destination's abort, with the first news of a death.
 void Report::hear_waits(const wire::Header& header) {
-  if (ended_at_) return;
+  if (ended_at_ && !header.has_returned()) return;
   const Instant now = source_.now();
   if (header.has_heartbeat()) stalls_.hear(header.heartbeat(), now, source_.round_trip());
   const wire::Waits& waits = header.has_word()       ? header.word().tally().waits()

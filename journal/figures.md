@@ -1,6 +1,6 @@
 # The figures of older commits
 
-The last section has [the fast cases at bcc4ce99](#the-fast-cases-at-bcc4ce99). Three others compare [ebef43e with e3a8a32](#ebef43e-against-e3a8a32), [97f4d6ed with f4877fe](#97f4d6ed-against-f4877fe), and [f78232a5 with f4877fe](#f78232a5-against-f4877fe).
+The last two sections have the fast cases at [bcc4ce99](#the-fast-cases-at-bcc4ce99) and at [17d6bddd](#the-fast-cases-at-17d6bddd). Three others compare [ebef43e with e3a8a32](#ebef43e-against-e3a8a32), [97f4d6ed with f4877fe](#97f4d6ed-against-f4877fe), and [f78232a5 with f4877fe](#f78232a5-against-f4877fe).
 The others go up to f97549e, and were measured before recall, suspension and the planner that measures the way back.
 [bench/README.md](../bench/README.md) has the present figures, and explains the terms and the machine. A cell is
 the range of three runs unless its table says otherwise, and bold misses its goal in at least one run.
@@ -398,3 +398,21 @@ The machine and the method are those of [bench/README.md](../bench/README.md#the
 
 The last three cases ran side by side. Four further runs are not in the table, because the machine's own host took 12 to 17 of its cores away during them.
 They took 1.34 (`25g`), 1.14 (`10g`), 1.32 (`lumenfield`) and 1.49 (`touching`) times the floor, with stalls of 86 to 231 ms.
+
+## The fast cases at 17d6bddd
+
+The method is the same, on another machine of that kind.
+
+| case | is | runs | seconds | over limit or floor | goal | worst stall, ms | work kept, % | processor seconds a GiB, source + destination |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fast` | `lumenfield` 3/4, 53.8 GiB, unshaped | 3 | 10.5–12.1 | **1.84–1.95** | 1.4 | **81–109** | 97.1–98.4 | 2.2–2.3 + 2.1–2.2 |
+| `fast-dense` | `dense` 1/16, 17.5 GiB, unshaped | 3 | 4.56–5.57 | **2.35–2.49** | 1.5 | **100–146** | **67.5–83.0** | 2.3–2.5 + 2.3–2.4 |
+| `unshaped` | `uniform` 1/16, 4.5 GiB, no TLS | 3 | **0.82–1.02** | 1.5–1.7 | half of QEMU's time | **29–93** | 90.3–95.2 | 1.7–1.9 + 1.5–1.6 |
+| | *beside it:* stock QEMU 7.2, 4 guests at once with 16 connections each | 3 | 1.26–1.64 | | | a pause of 41–63 | | |
+| `linked` | 40 guests of 4 GiB, from templates that both hosts hold | 2 | **1.71–1.84** | | 1 s | 26–43 | 100 | |
+| `25g` | `lumenfield` 1/4 at 25 Gbit/s | 1 | 7.01 | **1.085** | 1.05 | 35 | 99.7 | 2.9 + 2.3 |
+| `10g` | `lumenfield` 1/4 at 10 Gbit/s | 1 | 16.61 | 1.029 | 1.03 | 26 | 99.9 | 2.7 + 2.5 |
+| `lumenfield` | at 1/16 and 1 Gbit/s, on 0.84 + 0.75 cores | 1 | 41.6 | **1.027** | 1.02 | 36 | 100 | 7.7 + 6.9 |
+| `touching` | at 1/16 and 1 Gbit/s, whose pages go as differences | 1 | 7.88 | 0.68 | | **67** | 97.9 | 8.9 + 6.4 |
+
+The last three cases ran side by side. The machine's own host took 1 to 3.6 of its cores away in the first run of each of the first four cases, and 1.8 in the second of `fast`.

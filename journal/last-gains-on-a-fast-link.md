@@ -58,3 +58,25 @@ These are single runs of the first series, unless two figures are given. Where a
 
 The last row may be worth 0.1 s. It was not taken, since it finds damage later and leaves more for the end of a drain on a slower link.
 **Our guess was wrong that the audit's threads cause the stall of `dense`.** No number of them brought it under 78 ms.
+
+## What stands in the way
+
+[bench/README.md](../bench/README.md#the-figures) has 9c19c987, which holds all three changes. Its runs were compared with twins, and their scripts are in e1c65f5c.
+Of the goals for time, only that for 10 Gbit/s is met, in one run. The three unshaped cases that took turns with 0.2.0 take about half of its time.
+
+| goal | measured | what stands in the way |
+| --- | --- | --- |
+| `lumenfield` 3/4 in 1.4 times the limit | 1.52 to 1.62 | The link is nearly idle for the first 0.74 to 0.80 s and the last 0.2 s. What lies between is 1.34 to 1.42 times the limit. The survey and the new tables are written under `frames_lock`, and [keep fewer than five cores busy](profile-of-a-fast-drain.md#the-start). |
+| `dense` in 1.5 times the limit | 2.01 to 2.14 | The guests and their clients take [a quarter of the processor time](profile-of-a-fast-drain.md#the-processors), which the limit does not count. The start takes 0.3 s, and the end 0.3 s after the last byte. Without those two it would still be 1.7 times. |
+| Its stall within 50 ms | 84 to 116 ms. **Release 0.2.0 has 49 to 69,** at half the speed. | The way back is one lane, with one thread on each host, on a full machine. In two traces of the first series, the 300 slowest replies spent 40 and 58% of their time in the line for a checkpoint, and 40 and 27% between its taking and its staging. Several lanes were not built. |
+| `uniform` in half of QEMU's time | 0.63 to 0.71, pair by pair | The bare copy alone takes 0.39 to 0.43 of QEMU's time. So the goal is 1.2 to 1.3 times the limit, and the drain takes 1.6. Its stall is 30 to 70 ms, against 16 to 18 in 0.2.0. We did not trace that. |
+| 1.7 processor seconds a GiB | In `dense`, 2.0 + 1.8. In `lumenfield` 3/4, 1.8 to 1.9 + 1.7. | The cipher, the kernel's copies and the hashes are the bare copy's too. Beyond those, each byte is copied into a message and through TLS's buffers, which only a record layer of our own or TLS in the kernel would spare. |
+| 1.05 times the floor at 25 Gbit/s | 1.055, in one run | The 0.35 s over the floor are the start and the end. |
+| `linked` in 1 s | 1.07 to 1.24 s | In a trace of 1.10 s, admission took 0.33 s, the tables 0.23, and the audit 0.48. The audit hashes 16 GiB on each host, on some 25 cores in all. The other two use about three, under `frames_lock`. |
+| 1.02 times the floor at 1 Gbit/s | 1.023 to 1.024 | The miss is 0.14 s of 41.4, and the start and the end take about 0.2 s. |
+| 0.35 cores on each host there | 0.63 to 0.72, as in 0.2.0 | In a profile on a busy machine, about two thirds of the agents' time went on lent guests and their checkpoints. Nothing was done about that. |
+| A thousand forks in 1.5 times the floor, with a stall of 100 ms | 1.78 to 1.81, and 92 to 144 ms | The start takes 0.3 to 0.4 s and the end 0.3 s, beside a floor of 1.26 s. [four-thousand.md](four-thousand.md) has a crowd's costs. |
+| With 4 GiB: `template create --from` in 3 s, and `vm dump` at 2 GB/s | 8.4 s, and 0.9 GB/s, in one run | Each crosses [one gRPC stream](template-speed.md#the-file-is-written-beside-the-import). The command itself computed for 7.5 s in the first, and for 3.4 of 4.7 s in the second. |
+| `template copy` in 1.2 times its floor | 4.4 s on loopback, in one run | Loopback has no floor, and we did not time it on a shaped link. So this goal is not shown to be met. |
+
+All of these had both hosts on one machine. This commit was not timed between separate machines, or on processors with AVX-512.

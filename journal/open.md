@@ -195,6 +195,7 @@ These were measured before the fixes that followed 411e67d.
 
 - Pages are still copied into a message and out of one, and checkpoints still carry sets of read pages, which only simulated guests can give.
 - On an unshaped link eight bulk streams were quicker than sixteen, and used a quarter less of the destination's processors. That was not tried with TLS, so the limit stays.
+- On an unshaped link the worst stall is longer than in 0.2.0, and most goals for speed are missed. [The last entry on them](last-gains-on-a-fast-link.md#what-stands-in-the-way) says why.
 - A drain takes some 0.2 s to reach its first frame, and as long again to reach full speed. That is a third of an unshaped drain at scale 1/16.
 
 ### Bad links

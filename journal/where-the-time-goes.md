@@ -117,5 +117,30 @@ This is the same case on another machine of that kind. All three runs were verif
 | Processor seconds a GiB, source + destination | 2.21 + 2.08 | 2.28 + 2.18 | 2.21 + 2.17 |
 | Replies: typical, slowest 1%, worst, ms | 0.49, 28, 81 | 0.45, 24, 109 | 0.38, 25, 104 |
 
-That is 1.84 to 1.95 times the limit, and **worse than the third table.** The two commits did not take turns on one machine, so we do not know whether the machine or the code is to blame.
+That is 1.84 to 1.95 times the limit, and **worse than the third table.** The two did not take turns on one machine. [Smaller cases later did](profile-of-a-fast-drain.md#by-turns-with-bcc4ce99), and showed no regression.
 The streams and the audit have hardly changed between them. There is no long tail: the last VM only waited for its turn. [profile-of-a-fast-drain.md](profile-of-a-fast-drain.md) goes on from here.
+
+## The last table, of 9c19c987
+
+This is the same case on another machine of that kind, after [the last gains](last-gains-on-a-fast-link.md). All three runs were verified.
+[Smaller cases](../bench/README.md#the-figures) took turns with cc9486b8 on that machine, but this one did not.
+
+| | first run | second | third |
+| --- | --- | --- | --- |
+| **Took** | **8.14** | **8.81** | **8.08** |
+| **The limit** | 5.37 | 5.79 | 5.00 |
+| Cores that the machine's host took away | 0.1 | 0.6 | 0.3 |
+| Admitted; 1% of the bytes sent | 0.50; 0.77 | 0.48; 0.80 | 0.47; 0.74 |
+| Half, 90% and all of the bytes | 4.4, 7.3, 7.9 | 4.8, 7.9, 8.6 | 4.3, 7.2, 7.9 |
+| Half, 90% and all of the VMs handed over | 4.8, 7.4, 7.9 | 5.2, 7.9, 8.6 | 4.7, 7.3, 7.9 |
+| Half, 90% and all of the VMs verified | 5.2, 8.1, 8.1 | 5.5, 8.7, 8.8 | 5.0, 8.0, 8.0 |
+| Up to the 90%: cores of the two agents | 11.9 + 11.1 | 11.6 + 10.6 | 11.9 + 11.0 |
+| Of those, in the kernel | 3.3 + 3.8 | 3.3 + 3.6 | 3.4 + 3.7 |
+| Their threads that waited for a core; idle cores | 9.3; 6.0 | 9.7; 6.5 | 9.3; 6.1 |
+| The link, Gbit/s. The disks moved next to nothing. | 57.6 | 53.3 | 58.2 |
+| The mean VM waited for its turn, was copied, and ran unverified | 4.8, 0.16, 0.9 | 5.1, 0.17, 0.9 | 4.7, 0.16, 0.8 |
+| Processor seconds a GiB, source + destination | 1.79 + 1.67 | 1.90 + 1.73 | 1.77 + 1.65 |
+| Replies: typical, slowest 1%, worst, ms | 0.33, 14, 44 | 0.37, 18, 53 | 0.32, 13, 44 |
+
+That is 1.52 to 1.62 times the limit, where the goal is 1.4, and the worst stall is over its 50 ms in one run. There is no long tail: the last VM only waited for its turn, and was copied in about 0.1 s.
+The hosts mostly compute. [last-gains-on-a-fast-link.md](last-gains-on-a-fast-link.md#what-stands-in-the-way) says what keeps each case from its goal.

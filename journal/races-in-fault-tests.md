@@ -72,8 +72,14 @@ No assertion or limit was changed.
 | `test_faulted_drain`, with the source frozen as a commit wins | Guests seemed silent for 5.1 and 5.3 s, and for 3.2 to 3.3 s even in runs that passed. They had long been running. Their clients had the new address only from a listing of all hosts, which waits for the frozen one. | Once the source is silent and the list is written, the operator also lists the destination alone. The same trials then show 0.5 to 0.8 s, in four runs each. |
 | The endings that lose etcd before leave | The source was held until three members had died in turn. That once took 6 s, and cost it the link. | The members are stopped with one signal each, and killed once the source goes on. |
 | The same, with 40 guests | The final checks asked one guest at a time, and the test ran out of its 240 s. | They ask four at a time. |
+| `test_a_full_destination_with_leave_*` | A lease ran out while the destination was finding etcd again, so the source rightly retracted its leave. | Once it has left the guests alone for 5 s, the source is cut from etcd until the destination has written its list. All three cases then pass with the destination frozen for 1 s. The 5 s themselves still need an unbroken lease. |
+| All six tests of a full destination | The source could retract its leave while the cuts were being made. | It is held together with the destination. |
 
 Two things still rest on the machine. They failed at loads of 530 to 780, with about 45% of the time stolen, when a trial took several times as long as usual.
 
 - The second of P4 is timed on the real clock, by clients that are threads of the test. Eight tests saw silences of 1.04 to 3.04 s. In one, the source's own figure was 98 ms against the clients' 1.35 s.
 - The late cuts must strike within 2 s. To take the copy's progress from `ss` was no mend, since two of six drains still committed before the cut, so that was left out.
+
+`test_a_timeout_does_not_wait_for_etcd` once timed out before its first link was up. In that minute the drains of seven rigs waited 4 to 19 s for theirs, where 0.15 s is usual.
+The likely cause, which we have not proven, is that `source_towards` calls `getifaddrs` for every connection. That waits for a lock of the whole kernel, which other tests hold as they make and end namespaces.
+Over 100 s of the suite, `getifaddrs` took up to 0.34 s, and a plain connection up to 0.02 s. The test is unchanged.

@@ -16,6 +16,7 @@ from harness import output_of
 
 HUB = "10.0.0.1"  # Where the operator and the guests' clients are.
 _CLONE_NEWNET = 0x40000000
+_HOOKS = ("input", "forward", "output")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -188,10 +189,17 @@ class Network:
 
     def _filter(self, packets, verdict):
         rules = ["table ip cuts {"]
-        for hook in ("input", "forward", "output"):
+        for hook in _HOOKS:
             rules += [f"chain {hook} {{ type filter hook {hook} priority 0;"]
             rules += [f"{packets} {verdict}; }}"]
         self.hub.run("nft -f -", [*rules, "}"])
+
+    def exempt(self, name):
+        """Ends the cuts of one node, and leaves those between others."""
+        rule = f"insert rule ip cuts {{}} ip {{}} {self.ip[name]} accept"
+        self.hub.run(
+            "nft -f -", [rule.format(h, end) for h in _HOOKS for end in ("saddr", "daddr")]
+        )
 
     def heal(self):
         self.hub.run("nft flush ruleset")

@@ -371,12 +371,20 @@ class HungryResident:
 def fill_a_destination_in_doubt(drain, *faults):
     """Returns the resident that has filled it."""
     resident = HungryResident(drain)
-    assert drain.run_to(MOMENTS["proposing"])
+    assert drain.run_to(MOMENTS["proposing"], holds_source=True)
     for fault in faults:
         drain.strike(FAULTS[fault])
-    drain.points[DESTINATION].release()
+    for role in (DESTINATION, SOURCE):
+        drain.points[role].release()
     resident.grow()
     return resident
+
+
+def heal_the_destination_first(drain):
+    """If a lease ran out while it finds etcd again, a source that has etcd would rightly recall."""
+    drain.rig.network.exempt(drain.hosts[DESTINATION].name)
+    wait_until(lambda: "confirmed" in drain.points[DESTINATION].passed(), "its list")
+    drain.rig.heal()
 
 
 WINS_UNHEARD = "cut-etcd-to-destination"  # Its commit wins, and it does not hear of that.
@@ -390,8 +398,9 @@ WINS_UNHEARD = "cut-etcd-to-destination"  # Its commit wins, and it does not hea
 def test_a_full_destination_with_leave_keeps_its_guests_and_the_resident_waits(drain, faults):
     resident = fill_a_destination_in_doubt(drain, *faults)
     time.sleep(RESUME_S)
+    drain.strike(FAULTS["cut-source-and-etcd"])
     assert resident.waits()
-    drain.rig.heal()
+    heal_the_destination_first(drain)
     assert drain.wait_for_end()["state"] == "committed"
     assert drain.placement() == {(DESTINATION, "running")}
     assert resident.waits()

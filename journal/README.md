@@ -19,6 +19,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [drain-orders.md](drain-orders.md), [deadline-waves.md](deadline-waves.md), [deadline-crowds.md](deadline-crowds.md), [rolls-without-a-spare.md](rolls-without-a-spare.md) | The agent owns a drain; a deadline as its legs; rolling a full site |
 | [overload.md](overload.md) | How a crowded member keeps hosts from dialling the others, and gives none of them up |
 | [beacons.md](beacons.md) | How a member tells a dead host from one that waits in its queue |
+| [registry-goals.md](registry-goals.md) | Which goals for 10,000 hosts were missed, and what stands in their way |
 | [round-trips.md](round-trips.md) | What a drain asks the registry in series, and how a command reads ahead |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
 | [where-the-time-goes.md](where-the-time-goes.md) | A drain at full size, beside the least that its hardware needs |
@@ -53,6 +54,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [reports.md](reports.md) | Saying what became of a migration when its source cannot |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [rolls.md](rolls.md) | Where a roll puts VMs, so that each moves once and none pile up; how rules are kept |
+| [roll-waits.md](roll-waits.md) | Where a host's turn waited, and why one runner still steps all sites |
 | [roll-doublings.md](roll-doublings.md) | What a roll stores of the VMs that it puts together, so that it cannot go stale |
 | [templates.md](templates.md) | Keeping templates on disk, copying them between hosts, and guarding the last copy |
 | [hosts.md](hosts.md) | Deleting a host that may only be cut off, listing 40,000 VMs, and clients of Redis Cluster |
@@ -112,7 +114,11 @@ The independent checks, testers and reviews that the entries name were AI models
 | [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
 | [slow-hosts.md](slow-hosts.md) | Three ways in which the planner took something else for a slow link, and 4,000 guests |
 | [four-thousand.md](four-thousand.md) | Where 4,000 guests spend their time, and the default on mixed hosts |
+| [turns-at-the-lock.md](turns-at-the-lock.md) | Three changes for crowds that shortened no drain, and what keeps 1,000 and 4,000 guests from their goals |
+| [starved-drains.md](starved-drains.md) | Why drains fail on a machine that is starved of processors, and a stop as the last resort |
 | [streams.md](streams.md) | Streams without the host's lock |
+| [profile-of-a-fast-drain.md](profile-of-a-fast-drain.md) | Where a fast drain's processors, stalls and idle start go |
+| [last-gains-on-a-fast-link.md](last-gains-on-a-fast-link.md) | Digests that waited, a buffer too large for the cache, and what stands in the way of each goal for speed |
 | [streams-without-locks.md](streams-without-locks.md) | Pins and first landings without a lock, huge pages in runs, and why streams own no blocks |
 | [data-path.md](data-path.md) | Huge pages by faults, tables in bulk, templates read beside a drain, and what keeps a fast drain from its limit |
 | [audit-by-frame.md](audit-by-frame.md), [template-speed.md](template-speed.md) | A quicker audit, survey and maps; the template commands |
@@ -120,6 +126,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [lineage.md](lineage.md) | Private pages cross as differences from their template |
 | [busy-clients.md](busy-clients.md) | Which loans busy clients end, and what a lone client costs |
 | [more-bases.md](more-bases.md) | Differences from a fork's parent, the last sending and the last checkpoint, on real guests too |
+| [line-sums.md](line-sums.md) | Sending a stale page again as its lines: built, measured and left out |
 | [one-template-from-many.md](one-template-from-many.md) | Sources that bring one template at once |
 | [splits-in-batches.md](splits-in-batches.md) | Why guests that split fast lost work, with or without a drain |
 | [differences.md](differences.md) | Small writes go back as lines |

@@ -73,6 +73,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | [last-checks.md](last-checks.md) | What the last independent checks ran and found |
 | [check-of-0.3.0.md](check-of-0.3.0.md) | What the check of the new engine, drains and saves found |
 | [check-of-saves-disks-and-upgrades.md](check-of-saves-disks-and-upgrades.md) | What the check of saves, rolls, real guests, disks and the upgrade found |
+| [last-check-of-0.3.0.md](last-check-of-0.3.0.md) | What the check after the last fixes ran, found and left out |
+| [restaged-tests.md](restaged-tests.md) | Which restaged tests are as strict as before, and which are looser |
 | [check-of-large-guests-and-joins.md](check-of-large-guests-and-joins.md) | What the check of large guests, joins and shutdowns that move VMs found |
 | [refused-work.md](refused-work.md) | The features and the speed work that were [taken out again](#work-that-is-no-longer-in-the-tree), and the mends that stayed |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes since 411e67d cost in speed |

@@ -32,6 +32,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
+1. **`template list` leaves out a host whose agent is silent for 1.5 s, gives no warning, and exits with 0.** `list_templates` drops the silence that `ask_agent` reports. Freezing an agent [shows it](last-check-of-0.3.0.md#what-it-found). It has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends
@@ -224,7 +225,8 @@ These were measured before the fixes that followed 411e67d.
 - Once a restore has left some VMs of a migration in quarantine, the simulator's judge no longer watches that migration's progress or its running figure of stalls.
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
-- The event `Forgotten` is not in the exploration.
+- The events `Forgotten` and `GoingDown` are not in the exploration, and the simulator does not send the second.
+- Several tests that were restaged for slow machines are [a little looser](restaged-tests.md).
 - Fetching a template is not in the simulation, and no fuzzer plays a hostile holder. Real processes test a holder that dies or has wrong bytes, and a hostile fetcher.
 - The simulated wire has neither acknowledgements nor TCP's back-off.
 - Only 197 fresh draws from the range have run on the mended code, and not 3,000. CI has seeds 1 to 30, and a few that once showed a wrong or long stall. The other causes of failure have scripted tests.

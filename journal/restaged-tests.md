@@ -20,3 +20,4 @@ beside the test that it replaced. Its verdicts are model-labelled, and come from
 | Four tests of real guests, 2c2e08ca | A process is killed while both agents stand, or while its guest is known to be away. Clients wait longer for ARP. | As strict, with the same assertions. The kills no longer meet a running peer by chance. |
 | `Turns`, 18bcad1a | The number of guests that warm up goes by the processors. | As strict. It states the new rule as exactly as the old. |
 | `test_systemd.py`, 0571809c | Each test builds the package that it needs, lightly compressed. | As strict. The tests install the same files, though not from a package that is compressed as a release is. |
+| `test_a_full_destination_with_leave_keeps_its_guests_and_the_resident_waits`, 968730e4 | The source stands during the strikes. After 5 s it is cut off from etcd until the destination has listed. | A little looser. A source that called its guests home needlessly after those 5 s would no longer be seen. The assertions stand. |

@@ -19,7 +19,7 @@ Promises 12, 16, 31, 32, 39 to 41, 45, 46, 52, 55, 56, 71 to 75, 79, 85, 87, 94 
 | finding | what is known |
 | --- | --- |
 | In seed 646000, `template create` of 4 GiB had not ended after 45 s, which breaks promise 35 and stopped that trial. | Eleven other trials and reproductions shared the six cores. The drill ran once more, with fewer beside it, and had no finding. The cause was not traced. |
-| `template list` leaves out a host that is silent for 1.5 s. It gives no warning, and exits with 0. | This was staged by hand, with a frozen agent. It is [open](open.md#a-report-is-untrue). |
+| `template list` left out a host that was silent for 1.5 s, with no warning. | This was staged by hand, with a frozen agent. It now warns of each such host, which `test_templates.py` checks. |
 | The check's own judge crashed on a trial that had both `stranded_saves` and `busy_saves`. | It expected every revival to name recorded clients. That was corrected before these trials. |
 
 ## The shared reproductions

@@ -32,7 +32,6 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
-1. **`template list` leaves out a host whose agent is silent for 1.5 s, gives no warning, and exits with 0.** `list_templates` drops the silence that `ask_agent` reports. Freezing an agent [shows it](last-check-of-0.3.0.md#what-it-found). It has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends

@@ -81,5 +81,4 @@ Two things still rest on the machine. They failed at loads of 530 to 780, with a
 - The late cuts must strike within 2 s. To take the copy's progress from `ss` was no mend, since two of six drains still committed before the cut, so that was left out.
 
 `test_a_timeout_does_not_wait_for_etcd` once timed out before its first link was up. In that minute the drains of seven rigs waited 4 to 19 s for theirs, where 0.15 s is usual.
-The likely cause, which we have not proven, is that `source_towards` calls `getifaddrs` for every connection. That waits for a lock of the whole kernel, which other tests hold as they make and end namespaces.
-Over 100 s of the suite, `getifaddrs` took up to 0.34 s, and a plain connection up to 0.02 s. The test is unchanged.
+[A dial waited for a lock of the kernel](bug-dials-wait-for-interfaces.md), we infer. The test is unchanged.

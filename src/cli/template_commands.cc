@@ -69,8 +69,10 @@ Result<Report> create(const Client& client, const TemplateFlags& flags) {
 
 Result<Report> list(const Client& client) {
   RETURN_IF_ERROR(warn_of_gaps(client.store(), "template"));
-  ASSIGN_OR_RETURN(const std::vector<api::Template> templates, list_templates(client));
-  return Report{as_json(templates), format_list(templates)};
+  ASSIGN_OR_RETURN(const TemplateListing listing, list_templates(client));
+  for (const std::string& host : listing.silent_hosts)
+    warn(fmt::format("host {} does not answer, so this list may lack its templates", host));
+  return Report{as_json(listing.templates), format_list(listing.templates)};
 }
 
 Result<Report> remove(const Client& client, const TemplateFlags& flags) {

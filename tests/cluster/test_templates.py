@@ -276,3 +276,11 @@ def test_a_roll_does_not_reboot_a_host_whose_template_is_not_on_disk(cluster, ho
     assert status["state"] == "incomplete"
     assert "a reboot would lose it" in status["hosts"][0]["reason"]
     assert host.show()["templates"][0]["held"]
+
+
+def test_a_listing_names_a_host_whose_templates_it_could_not_ask_for(cluster, host):
+    host.freeze_agent()
+    listed = cluster.cli.run("template", "list")
+    assert "host a does not answer, so this list may lack its templates" in listed.stderr
+    host.thaw()
+    wait_until(lambda: not cluster.cli.run("template", "list").stderr, "a listing that is whole")

@@ -189,7 +189,7 @@ class ClientTest : public testing::Test {
 
 TEST_F(ClientTest, ListsTheTemplatesOfAHostThatAnswersThoughEtcdHasNoSignOfIt) {
   must(registry_.sign_off(b_.self));
-  EXPECT_EQ(must(list_templates(client_)).size(), 2);
+  EXPECT_EQ(must(list_templates(client_)).templates.size(), 2);
 }
 
 TEST_F(ClientTest, ListsWhatItCanWhenAHostIsDown) {

@@ -191,13 +191,15 @@ Result<std::vector<records::Template>> recorded_on(const Client& client, const s
 
 }  // namespace
 
-Result<std::vector<api::Template>> list_templates(const Client& client) {
+Result<TemplateListing> list_templates(const Client& client) {
   ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
-  // Even those that etcd takes for dead, since this list cannot show that a host is missing.
+  // Even those that etcd takes for dead, which may still have their templates to show.
   if (hosts.size() <= kMostHostsAsked)
     hosts = map_in_parallel(hosts, [&](const api::Host& host) { return ask_agent(client, host); });
   std::vector<api::Template> templates;
+  std::vector<std::string> silent;
   for (const api::Host& host : hosts) {
+    if (host.state() == api::Host::UNREACHABLE) silent.push_back(host.name());
     templates.insert(templates.end(), host.templates().begin(), host.templates().end());
   }
   ASSIGN_OR_RETURN(const auto conflicted, client.registry().conflicted_templates());
@@ -208,7 +210,7 @@ Result<std::vector<api::Template>> list_templates(const Client& client) {
       copy.set_problem("conflicted: choose its bytes with `caravan template pick`");
   }
   std::ranges::stable_sort(templates, {}, &api::Template::name);
-  return templates;
+  return TemplateListing{std::move(templates), std::move(silent)};
 }
 
 Result<Picking> pick_template(const Client& client, const std::string& name,

@@ -11,8 +11,11 @@
 
 namespace caravan {
 
-// The templates on each host that answers, by name.
-Result<std::vector<api::Template>> list_templates(const Client& client);
+struct TemplateListing {
+  std::vector<api::Template> templates;  // On each host that answers, by name.
+  std::vector<std::string> silent_hosts;
+};
+Result<TemplateListing> list_templates(const Client& client);
 
 struct Picking {
   records::Template meaning;

@@ -167,7 +167,7 @@ Four of the seven were benchmarks of `test_programs.py`. Those are neighbours in
 | --- | --- |
 | Go back from 16 workers to 10 | Chosen. Releases 0.1.0 and 0.2.0 passed with 8 and 10. |
 | Pin each worker to cores of its own | Not built. A benchmark would have three cores however idle the rest were, and pinning does not return stolen time. |
-| Start a test only while a quarter of the processors' time is idle | Chosen, in `pacing.py`. Stolen time counts as busy. A worker waits for five minutes at most in all, so a machine that others keep busy still finishes. |
+| Start a test only while a quarter of the processors' time is idle | Chosen, in `pacing.py`. Stolen time counts as busy. A worker waits for eight minutes at most in all, so a machine that others keep busy still finishes. |
 | Run the benchmarks last, four at a time | Chosen. They no longer starve each other, or a test that keeps a short lease. |
 
 No limit, seed or workload changed by these, and the gain of each by itself was not measured.

@@ -6,6 +6,7 @@
 #include "migration/policy/checkpoints.h"
 #include "migration/policy/wave_planner.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -52,6 +53,7 @@ bool Exporter::survey_some() {
 }
 
 void Exporter::send_offer() {
+  trace('-', "surveyed");
   sender_.describe(offer_);
   copies_ahead_ &= std::ranges::none_of(offer_.guests(), &wire::Offer::Guest::mappings);
   offer_.set_wants_bases(compresses_);
@@ -329,7 +331,8 @@ bool Exporter::produce(Lane lane, Message& message) {
 }
 
 void Exporter::enqueue(absl::FunctionRef<policy::PageSources(size_t)> choose) {
-  const size_t wanted = 1 + planner_->messages_ahead(gauge_.proven_pages_per_s());
+  static const long kAhead = knob("AHEAD", 1);
+  const size_t wanted = 1 + kAhead * planner_->messages_ahead(gauge_.proven_pages_per_s());
   const size_t messages = wanted - std::min(wanted, sender_.packer().queued());
   if (messages == 0) return;
   Sender::Batch batch(sender_, bulk_pages(), messages);

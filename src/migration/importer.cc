@@ -8,6 +8,7 @@
 #include "migration/policy/tuning.h"
 #include "migration/transfer/addresses.h"
 
+#include "base/trace.h"
 namespace caravan {
 
 using namespace protocol::destination_copy;
@@ -23,7 +24,9 @@ Importer::Importer(Participant& destination, const protocol::DestinationProtocol
 // Admission.
 
 wire::Accept Importer::link() {
+  trace('-', "link");
   wire::Accept accept = receiver_->link();
+  trace('-', "linked");
   fit_ = receiver_->check_guests();
   describe_room(*accept.mutable_capacity());
   return accept;
@@ -55,12 +58,15 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
 }
 
 Status Importer::place_shares(wire::Accept& accept) {
+  trace('-', "place");
   audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
   if (!offer().commit_each()) audit_->put_shares_off();
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
     ASSIGN_OR_RETURN(more, receiver_->place_some());
   }
+  trace('-', "claim");
   if (in<Building>()) receiver_->claim_templates();
+  trace('-', "bases");
   if (in<Building>() && offer().wants_bases()) receiver_->keep_bases(accept);
   shares_placed_ = true;
   return ok();
@@ -181,6 +187,7 @@ Status Importer::install_now(std::span<const wire::Map> maps) {
     }
   });
   RETURN_IF_ERROR(explain(installed));
+  if (receiver_->mapped()) trace('-', "mapped");
   if (receiver_->mapped()) destination_.wake(Duty::kWork);
   announce_if_built();
   for (const wire::Map& map : maps) RETURN_IF_ERROR(note_landed(map.stamp()));
@@ -297,6 +304,7 @@ void Importer::serve_faults(GuestIndex guest) {
   bool overtaken = false;  // The page landed too soon for the Lander to see that it is awaited.
   vm.serve_faults([&](PageNumber page, Access access) {
     if (!vm.memory().present(page)) {
+      trace('W', group_[guest]->name());
       fetcher_.wait(guest, page, destination_.now());
       overtaken |= vm.memory().present(page);
       return false;
@@ -372,6 +380,7 @@ void Importer::report_if_audited(GuestIndex guest) {
     slice.mutable_blocks()->Add(std::exchange(next, end), end);
     slice.set_more(end != all.blocks().end());
   }
+  trace('V', group_[guest]->name());
   destination_.tell(protocol::Audited{guest});
 }
 

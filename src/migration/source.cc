@@ -7,6 +7,7 @@
 #include "migration/codec.h"
 #include "migration/transfer/addresses.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -45,6 +46,7 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
 }
 
 SourceProtocol Source::begin(const Group& group) {
+  trace('-', "source");
   for (const auto& vm : group) enlist(vm);
   return SourceProtocol(terms());
 }
@@ -79,6 +81,7 @@ bool Source::work() {
   if (is<source_copy::Surveying>(protocol_.state().copy)) return exporter_.survey_some();
   if (is<source_copy::Freeing>(protocol_.state().copy)) {
     if (host().dismantling()) return host().tidy_some();
+  trace('-', "freed");
     tell(Freed{});
   }
   if (!is<source_copy::Copying>(protocol_.state().copy) || !lender_.audit_some()) return false;
@@ -144,8 +147,10 @@ void Source::hear_of_silent(const wire::Tally& tally) {
 }
 
 Status Source::on_accept(const wire::Accept& accept) {
+  trace('-', "accept");
   RETURN_IF_ERROR(exporter_.accept(accept));
   lender_.prepare();
+  trace('-', "admitted");
   tell(Admitted{});
   if (sounding_ == Sounding::kDue) tick();  // The copy waits for a heartbeat.
   return ok();
@@ -153,6 +158,7 @@ Status Source::on_accept(const wire::Accept& accept) {
 
 Status Source::on_ready(const wire::Ready& ready) {
   if (ready.guests_size() != std::ssize(group())) return protocol_error("the wrong VMs are ready");
+  trace('-', "ready");
   there_ = ready;
   tell(Built{});
   exporter_.harvest(lender_.staging());
@@ -388,6 +394,7 @@ void Source::carry_out(HangUp) {
 }
 
 void Source::carry_out(Pause pause) {
+  trace('P', group()[pause.guest]->name());
   pausing_[pause.guest] = std::make_unique<Vm::Stop>(*group()[pause.guest]);
 }
 
@@ -396,6 +403,7 @@ void Source::carry_out(HandOver handover) {
   if (handover.loan > 1) spdlog::info("migration={} vm={} is handed over again", id_, vm.name());
   vm.become(copy_state::Lent{.before_leave = true});
   vm.execution().lay_up();
+  trace('H', vm.name());
   pausing_.erase(handover.guest);
   advanced_at_ = now();
   exporter_.hand_over(handover.guest);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -51,6 +52,7 @@ void Workers::Job::end() {
 // The other half of the processors is for the links' threads and the guests. The audit is bound by
 // memory well before the upper limit.
 unsigned Workers::wanted_threads() const {
+  if (static const long n = knob("WORKERS", 0); n > 0 && jobs_ > 0) return n;
   return jobs_ == 0 ? 0 : std::clamp(platform_.processors() / 2, 2U, 32U);
 }
 

@@ -12,6 +12,7 @@
 #include "lab/bench/process_stats.h"
 #include "lab/bench/state_check.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -148,6 +149,7 @@ class Trial {
     ASSIGN_OR_RETURN(DrainMeter meter, DrainMeter::start(testbed_));
     clients_.take_longest_wait();
     const Instant commanded_at = Clock::now();
+    trace('-', "order");
     Status metering;
     const auto on_status = [&](const api::Migration& status) {
       const Instant now = Clock::now();
@@ -161,6 +163,7 @@ class Trial {
     };
     ASSIGN_OR_RETURN(const api::Migration first, testbed_.source().agent.start_migration(request));
     ASSIGN_OR_RETURN(result_.migration, watch_migration(testbed_.client(), first, on_status));
+    trace('-', "end");
     result_.traffic = meter.traffic();
     if (result_.committed()) result_.time_table = meter.course().table();
     result_.stolen_cores = meter.stolen_cores();

@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "lab/bench/statistics.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -71,6 +72,7 @@ void ClientCrowd::advance(Member& member) {
 
   member.replies.push_back(**reply);
   const Duration wait = (*reply)->answered - (*reply)->asked;
+  if (wait > 20ms) trace('c', member.name(), wait.count());
   Duration longest = longest_wait_;
   while (longest < wait && !longest_wait_.compare_exchange_weak(longest, wait)) {
   }

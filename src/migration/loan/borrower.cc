@@ -6,6 +6,7 @@
 #include "migration/policy/tuning.h"
 #include "migration/transfer/differences.h"
 
+#include "base/trace.h"
 namespace caravan {
 
 namespace {
@@ -62,6 +63,7 @@ bool Borrower::can_borrow() const {
 
 void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   const Vm& vm = *group_[guest];
+  trace('B', group_[guest]->name());
   vm.lending()->begin(audit_seed_);
   Guest& state = guests_[guest];
   vm.lending()->queue().borrow(state.start);
@@ -82,6 +84,7 @@ Status Borrower::take_requests(const wire::Excerpts& requests) {
   for (const wire::Excerpts::Guest& each : requests.guests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(each.guest()));
     if (each.loan() == 0 || each.loan() != guests_[guest].loan) continue;
+    if (!each.excerpt().bytes().empty()) trace('R', group_[guest]->name());
     const Status taken = group_[guest]->lending()->queue().take_requests(from_wire(each.excerpt()));
     if (!taken.ok()) return protocol_error("{}", message_of(taken));
   }
@@ -133,6 +136,7 @@ void Borrower::queue_if_due(GuestIndex guest, Instant now) {
   const Instant turn_at = awaited ? now : now + std::min<Duration>(max_stall_, kLeaseSlack);
   if (state.due_at && state.turn_at <= turn_at) return;
   line_.erase({std::exchange(state.turn_at, turn_at), guest});
+  if (awaited) trace('Q', group_[guest]->name());
   line_.emplace(turn_at, guest);
   state.due_at = state.due_at.value_or(now);
 }
@@ -338,6 +342,7 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   if (!to_send.empty()) pages.add(vm.memory().read_written(to_send), to_send.size());
   Excerpt replies = vm.lending()->queue().replies(repeats ? state.replied_at_acknowledgement
                                                           : state.replied_at_checkpoint);
+  if (!replies.bytes.empty()) trace('T', group_[guest]->name(), to_send.size());
   state.replied_at_checkpoint = replies.end();
   if (!replies.bytes.empty()) *checkpoint.mutable_replies() = to_wire(std::move(replies));
   checkpoint.set_loan(state.loan);
@@ -474,6 +479,7 @@ void Borrower::watch_stops(GuestIndex guest, Instant now) {
 
 void Borrower::note_residence(GuestIndex guest) {
   watch_stops(guest);
+  trace('M', group_[guest]->name());
   guests_[guest].waits.end_here(destination_.now());
   if (guests_[guest].loan != 0) kept_[guest] = guests_[guest].loan;
 }

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "migration/protocol/timing.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -40,6 +41,7 @@ void Forwarder::lend(GuestIndex guest, wire::Handover::Guest& handover) {
 
 void Forwarder::guest_signalled(GuestIndex guest) {
   if (guests_[guest].loan == 0) return;
+  trace('G', group_[guest]->name());
   guests_[guest].quiet = false;
   if (!std::exchange(guests_[guest].in_line, true)) line_.push_back(guest);
   source_.wake(Duty::kSendControl);
@@ -129,6 +131,7 @@ int64_t Forwarder::pack(GuestIndex guest, int64_t most_bytes, wire::Excerpts& re
   const bool answered = std::exchange(state.replies_told, excerpt.consumed) != excerpt.consumed;
   if (!answered && bytes == 0) return 0;
   if (answered) state.answered_at = source_.now();
+  if (bytes > 0) trace('F', group_[guest]->name());
   state.sent = excerpt.end();
   exporter_.note_requests(guest, bytes);
   if (bytes == most_bytes) guest_signalled(guest);

@@ -7,6 +7,7 @@
 #include "migration/policy/checkpoints.h"
 #include "migration/transfer/differences.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -121,6 +122,7 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(checkpoint.written()));
   Staged staged{guest, checkpoint.loan(), checkpoint.number(),
                 to_pages(checkpoint.written().pages()), bytes};
+  if (checkpoint.has_replies()) trace('S', group_[guest]->name());
   staged.lines = lines_of(checkpoint);
   staged.left = from_wire(checkpoint.left());
   RETURN_IF_ERROR(add_check(staged, checkpoint));
@@ -175,6 +177,7 @@ void Lender::apply_staged() {
   for (const PageNumber page : checkpoint.written)
     audit_.keep(checkpoint.guest, page, Audit::kUnknownHash);
   checkpoint.replacement->apply();
+  trace('A', group_[checkpoint.guest]->name());
   set_aside(staging_, checkpoint_pages_, host_, *this);
   wire::Applied::Checkpoint& receipt = *receipts_.add_checkpoints();
   receipt.set_guest(raw(checkpoint.guest));

@@ -5,6 +5,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -146,7 +147,8 @@ void Audit::capture(GuestIndex guest, std::span<const PageNumber> pages) {
 // less for the end. And nothing is gained by waiting for a handover that is not about to come.
 bool Audit::shares_are_due() const {
   constexpr Duration kLull = 1s;
-  return !puts_shares_off_ || begun_ == guests_.size() || shared_hashed_ <= private_hashed_ / 4 ||
+  static const uint64_t kPart = knob("SHARES", 4);
+  return !puts_shares_off_ || begun_ == guests_.size() || shared_hashed_ <= private_hashed_ / kPart ||
          host_.environment().now() - begun_at_ > kLull;
 }
 

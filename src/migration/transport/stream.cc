@@ -11,12 +11,13 @@
 
 #include "base/units.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
 // The records of a full message of pages leave in one call. In plain text the buffer is only for
 // small messages, and a larger payload passes it by.
-constexpr long kTlsBufferBytes = 264 << 10;
+[[maybe_unused]] constexpr long kTlsBufferBytes = 264 << 10;
 constexpr long kPlainBufferBytes = 32 << 10;
 constexpr size_t kBufferGrowth = 2;  // A buffer may take this many times what it was asked for.
 
@@ -50,7 +51,7 @@ Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsCont
   std::unique_ptr<Stream> stream(new Stream(std::move(socket), role, patience));
   BIO* const buffer = BIO_new(BIO_f_buffer());
   stream->chain_.reset(BIO_push(buffer, BIO_new_socket(stream->fd(), BIO_NOCLOSE)));
-  BIO_set_write_buffer_size(buffer, tls ? kTlsBufferBytes : kPlainBufferBytes);
+  BIO_set_write_buffer_size(buffer, tls ? knob("WBUF", 264) << 10 : kPlainBufferBytes);
   if (!tls) return stream;
 
   ASSIGN_OR_RETURN(const std::shared_ptr<SSL_CTX> context, tls->context());
@@ -143,9 +144,10 @@ Result<std::optional<Duration>> Stream::await_arrival() {
 // TLS by itself makes a system call for each record. The buffer would wait until it had all that it
 // is asked for, so TLS must ask for no more than it needs.
 void Stream::read_in_bulk() {
+  if (knob("RBUF", 264) == 0) return;
   if (session_ == nullptr) return;
   BIO* const buffer = BIO_new(BIO_f_buffer());
-  BIO_set_read_buffer_size(buffer, kTlsBufferBytes);
+  BIO_set_read_buffer_size(buffer, knob("RBUF", 264) << 10);
   SSL_set_read_ahead(session_, 0);
   SSL_set0_rbio(session_, BIO_push(buffer, BIO_new_socket(fd(), BIO_NOCLOSE)));
 }

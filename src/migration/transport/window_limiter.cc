@@ -6,6 +6,7 @@
 
 #include "migration/transport/path.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -98,6 +99,7 @@ WindowLimiter::WindowLimiter(int socket, const QueueGauge& gauge, bool yields)
 }
 
 void WindowLimiter::tend(Instant now) {
+  if (static const bool off = knob("LIMITER", 1) == 0; off) return;
   if (round_trip_ >= kShortPath || now - clamped_at_ < 1ms) return;
   if (now - sampled_at_ >= 10ms) sample(now);
   if (!yielder_) follow_surge(now - clamped_at_);

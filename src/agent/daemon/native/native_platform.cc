@@ -6,13 +6,14 @@
 #include "base/resources.h"
 #include "base/threads.h"
 
+#include "base/trace.h"
 namespace caravan {
 
 // The lock is held for less time than it takes to wake a thread. If waiters slept at once, each
 // would hold up the next by that long, and the lock would pass only some 20,000 times a second.
 void NativeLock::acquire(bool background) {
   // With few processors, spinning would only keep the holder from running.
-  static const Duration kSpin = usable_processors() >= 8 ? 300us : 5us;
+  static const Duration kSpin = knob("SPIN", 300) * 1us;
   const auto try_lock = [&] {
     return !held_ && !(background && urgent_waiters_ > 0) && mutex_.try_lock();
   };
@@ -27,6 +28,7 @@ void NativeLock::acquire(bool background) {
     }
     if (!background) --urgent_waiters_;
     --waiters_;
+    if (const Duration d = Clock::now() - give_up; d > 4ms && !background) trace_thread('w', d);
   }
   held_ = true;
   held_in_background_ = background;
@@ -41,6 +43,7 @@ void NativeLock::lock_in_background() {
 
 void NativeLock::unlock() {
   std::vector<Wake> wakes = std::exchange(wakes_, {});
+  if (const Duration d = Clock::now() - held_since_; d > 3ms) trace_thread('h', d);
   held_ = false;
   mutex_.unlock();
   for (Wake& wake : wakes) wake();

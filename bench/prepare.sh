@@ -1,0 +1,18 @@
+#!/bin/bash
+# Throwaway: builds ../start, then this tree on top of that build, and touches the memory.
+set -e
+export DEBIAN_FRONTEND=noninteractive CCACHE_DISABLE=1
+apt-get update -qq
+apt-get install -qq --no-install-recommends qemu-system-x86 nasm iproute2 nftables procps openssl linux-perf >/dev/null 2>&1
+here=$PWD
+cd ../start
+./dev build >/tmp/old.log 2>&1 || { tail -30 /tmp/old.log; exit 1; }
+cp -r build/bin /tmp/old-bin
+(cd "$here"; find src -type f) | while read -r f; do cmp -s "$here/$f" "$f" || cp "$here/$f" "$f"; done
+if ./dev build >/tmp/new.log 2>&1; then cp -r build/bin /tmp/new-bin; fi
+python3 -c '
+import mmap, os, time
+for i in range(16):
+    if os.fork() == 0:
+        m = mmap.mmap(-1, 7500 << 20, flags=mmap.MAP_PRIVATE); m.madvise(14); m.madvise(23); time.sleep(3); os._exit(0)
+for i in range(16): os.wait()'

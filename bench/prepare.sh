@@ -5,11 +5,7 @@ export DEBIAN_FRONTEND=noninteractive CCACHE_DISABLE=1
 apt-get update -qq
 apt-get install -qq --no-install-recommends qemu-system-x86 nasm iproute2 nftables procps openssl linux-perf >/dev/null 2>&1
 here=$PWD
-cd ../start
-./dev build >/tmp/old.log 2>&1 || { tail -30 /tmp/old.log; exit 1; }
-cp -r build/bin /tmp/old-bin
-(cd "$here"; find src -type f) | while read -r f; do cmp -s "$here/$f" "$f" || cp "$here/$f" "$f"; done
-if ./dev build >/tmp/new.log 2>&1; then cp -r build/bin /tmp/new-bin; fi
+./dev build >/tmp/new.log 2>&1 || { tail -30 /tmp/new.log; exit 1; }
 python3 -c '
 import mmap, os, time
 for i in range(16):

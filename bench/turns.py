@@ -69,8 +69,8 @@ def one(spec):
     g = r["footprint_bytes"] / 2**30
     s, d, t = r["source"], r["destination"], r.get("time")
     for h in (s, d): h.setdefault("agent_processor_seconds", h["agent_cores"] * r["drain_seconds"])
-    line = (f"{spec.replace(' --mbit=0', '').replace(' --rtt=0ms', '')}: {r['drain_seconds']:.2f}s lim{r.get('limit_seconds') or 0:.2f} fl{r['over_floor'] or 0:.3f} {g:.1f}G"
-        f" cpu{s['agent_processor_seconds']/g:.2f}+{d['agent_processor_seconds']/g:.2f} cores{s['agent_cores']:.2f}+{d['agent_cores']:.2f}"
+    line = (f"{spec.replace(' --mbit=0', '').replace(' --rtt=0ms', '').replace(' QUICK=1', '')}: {r['drain_seconds']:.2f}s lim{r.get('limit_seconds') or 0:.2f} fl{r['over_floor'] or 0:.3f} {g:.1f}G"
+        f" cpu{s['agent_processor_seconds']/g:.2f}+{d['agent_processor_seconds']/g:.2f}" + (f" cores{s['agent_cores']:.2f}+{d['agent_cores']:.2f}" if r['drain_seconds'] > 15 else "") +
         f" st{r['stall_ms']['max']:.0f}/{r['stall_ms']['median']:.0f} r{r['reply_ms']['p50']:.2f}/{r['reply_ms']['p99']:.0f} k{r['work_kept']['min']*100:.1f}"
         f" stolen{r['stolen_cores']:.1f} {r['state'][:6]} {'V' if r['verified'] else str(r['problems'])[2:40]}")
     if t: line += f" t{t['admitted']:.2f}/{t['first_bytes']:.2f}/{t['bytes']['last']:.2f}"

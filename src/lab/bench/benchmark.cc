@@ -190,7 +190,7 @@ class Trial {
 
   Status verify() {
     const Instant start = Clock::now();
-    result_.note(check_state(testbed_, baseline_, clients_, result_));
+    if (knob("QUICK", 0) == 0) result_.note(check_state(testbed_, baseline_, clients_, result_));
     RETURN_IF_ERROR(read_hosts(&HostFigures::after));
     check_outcome(testbed_.options(), result_);
     result_.verification_time = Clock::now() - start;

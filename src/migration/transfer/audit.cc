@@ -152,6 +152,12 @@ bool Audit::shares_are_due() const {
          host_.environment().now() - begun_at_ > kLull;
 }
 
+bool Audit::wants_more_threads() const {
+  static const uint32_t kBeside = knob("SWA", 99), kAfter = knob("SWB", 99);
+  if (begun_ == guests_.size()) return !to_sweep_.empty() && sweeping_ < kAfter;
+  return to_sweep_.size() > (puts_shares_off_ ? 1 : 0) && sweeping_ < kBeside;
+}
+
 void Audit::take_up_shares() {
   const uint32_t due_before = std::exchange(shares_due_to_, handovers_);
   const auto put_off = [&](GuestIndex guest) { return guests_[guest].handover > due_before; };

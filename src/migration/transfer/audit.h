@@ -86,9 +86,7 @@ class Audit {
   std::optional<GuestIndex> sweep_some(Swept swept);
   // Many would take processors from the copy. So only one may sweep, unless the audit has fallen
   // behind or a commit waits for it.
-  bool wants_more_threads() const {
-    return to_sweep_.size() > (puts_shares_off_ && begun_ < guests_.size() ? 1 : 0);
-  }
+  bool wants_more_threads() const;
 
   uint64_t frames_hashed() const { return private_hashed_ + shared_hashed_; }  // By sweeps.
   bool complete(GuestIndex guest) const { return guests_[guest].complete; }

@@ -8,6 +8,7 @@
 #include "migration/transport/path.h"
 #include "migration/transport/window_limiter.h"
 
+#include "base/trace.h"
 namespace caravan {
 namespace {
 
@@ -273,7 +274,7 @@ void Link::choose_width(const Pump& first) {
       to_seconds(shortest_round_trip(first.stream->fd())) * (lossy_path_ ? kRepairRoundTrips : 1);
   const double for_windows = sending_rate_.per_second() * held_s / kStreamWindowBytes;
   const size_t width = std::min(1 + static_cast<size_t>(std::max(for_processors, for_windows)),
-                                bulk_senders_.load());
+                                std::min<size_t>(bulk_senders_.load(), knob("WIDTH", 99)));
   for (size_t rank = width_.exchange(width); rank < width; ++rank) called_up_.at(rank).signal();
 }
 

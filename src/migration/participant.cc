@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "migration/codec.h"
 
+#include "base/trace.h"
 namespace caravan {
 
 Participant::Participant(Hypervisor& host, std::string id, protocol::Terms terms, Wake wake)
@@ -25,6 +26,7 @@ bool Participant::produce(Lane lane, Message& message) {
     message.clear();
     if (produce_more(lane, message)) {
       checkpoints_turn_bytes_ = message.wire_bytes();
+      if (knob("PAUSE", 1) == 0) message.can_gather = false;
       bytes_sent_ += message.own_bytes();
       return true;
     }

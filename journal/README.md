@@ -19,6 +19,7 @@ The independent checks, testers and reviews that the entries name were AI models
 | [drain-orders.md](drain-orders.md), [deadline-waves.md](deadline-waves.md), [deadline-crowds.md](deadline-crowds.md), [rolls-without-a-spare.md](rolls-without-a-spare.md) | The agent owns a drain; a deadline as its legs; rolling a full site |
 | [overload.md](overload.md) | How a crowded member keeps hosts from dialling the others, and gives none of them up |
 | [beacons.md](beacons.md) | How a member tells a dead host from one that waits in its queue |
+| [registry-goals.md](registry-goals.md) | Which goals for 10,000 hosts were missed, and what stands in their way |
 | [round-trips.md](round-trips.md) | What a drain asks the registry in series, and how a command reads ahead |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
 | [where-the-time-goes.md](where-the-time-goes.md) | A drain at full size, beside the least that its hardware needs |
@@ -113,6 +114,8 @@ The independent checks, testers and reviews that the entries name were AI models
 | [quiet-guests.md](quiet-guests.md) | Starts and ticks that do not grow with a crowd, and what loans cost the hosts |
 | [slow-hosts.md](slow-hosts.md) | Three ways in which the planner took something else for a slow link, and 4,000 guests |
 | [four-thousand.md](four-thousand.md) | Where 4,000 guests spend their time, and the default on mixed hosts |
+| [turns-at-the-lock.md](turns-at-the-lock.md) | Three changes for crowds that shortened no drain, and what keeps 1,000 and 4,000 guests from their goals |
+| [starved-drains.md](starved-drains.md) | Why drains fail on a machine that is starved of processors, and a stop as the last resort |
 | [streams.md](streams.md) | Streams without the host's lock |
 | [profile-of-a-fast-drain.md](profile-of-a-fast-drain.md) | Where a fast drain's processors, stalls and idle start go |
 | [last-gains-on-a-fast-link.md](last-gains-on-a-fast-link.md) | Digests that waited, a buffer too large for the cache, and what stands in the way of each goal for speed |

@@ -44,6 +44,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 ### A drain ends that should go on
 
 1. **A destination whose free frames are scattered can refuse a QEMU guest that fits,** for want of mappings, since `transfer/layout.h` needs whole free blocks ([frames-as-requests.md](frames-as-requests.md#what-is-still-to-do)). The test is `test_a_destination_whose_free_frames_are_scattered_takes_a_guest_that_fits`.
+1. **A VM that gets no processor for a lease during its commit ends the drain,** as a frozen one does, and runs on at the source. Its round is not tried again ([starved-drains.md](starved-drains.md#what-stands-in-the-way)). It has no test of its own.
 1. **A host whose `caravan-guest` is there but cannot start is still `ready`,** so a drain can choose it, and loses time before it goes on to another. Only a trial start would tell.
 1. **120 migrations at once lose links on a busy machine.** Most links come back, but 2 of the 120 aborted in a run at a load of 135, and their VMs ran on. The cause was not traced ([the entry](bug-many-migrations-abort.md)): `many-migrations-at-once-lose-their-links`.
 1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
@@ -60,7 +61,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 1. **At 10,000 hosts, a member that works alone and is short of processors gives up the whole fleet.** One that has its 8 cores copes. And a dead host in a returning crowd is believed for up to 9.5 s, and not 5
    ([beacons.md](beacons.md#what-stands-in-the-way)). Only [the fleet's benchmark](../bench/fleet.md) shows it.
 1. **One client without a pipeline gets 2,000 requests a second from a lent VM, where the goal is 5,000.** `counters` takes 1.07 times its floor, where the goal is 1.05, and `touching` with writes of 1 KiB takes 1.37, where it is 1.10 ([busy-clients.md](busy-clients.md#what-stands-in-the-way-of-each-goal)). Only their benchmarks show them.
-1. **The loans of 4,000 VMs with busy clients fail, so they stand still for over a second,** and the source then holds its lock for up to a second ([four-thousand.md](four-thousand.md)). Only a quiet machine shows it, with `bench/run sandboxes-x4`.
+1. **The loans of 4,000 VMs with busy clients fail, so they stand still for 1.5 to 2 s,** and the source then holds its lock for up to a second ([four-thousand.md](four-thousand.md), [turns-at-the-lock.md](turns-at-the-lock.md#what-stands-in-the-way)). Only a quiet machine shows it, with `bench/run sandboxes-x4`.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass. So is `memory-in-gaps-returns-slowly`.
 
@@ -119,6 +120,7 @@ These are how Caravan is, and could be better.
 
 ### The commit
 
+- A lent QEMU guest is lost if its keeper and its agent on the source both die before leave, since one of them must hold its memory ([held-qemu.md](held-qemu.md#what-is-left)). P3 counts that as a crash of the source.
 - If the link or the source's agent dies between the leave and the last replies, the connections that wait are closed after about 2.5 s ([clients-stay-on-the-source.md](clients-stay-on-the-source.md)).
 - Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word. It may have acknowledged writes by then, so only an operator can choose the older copy.
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy. That source needs the record to settle its own copies if it returns, and `host delete --force` closes it if it does not.

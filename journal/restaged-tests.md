@@ -21,3 +21,11 @@ beside the test that it replaced. Its verdicts are model-labelled, and come from
 | `Turns`, 18bcad1a | The number of guests that warm up goes by the processors. | As strict. It states the new rule as exactly as the old. |
 | `test_systemd.py`, 0571809c | Each test builds the package that it needs, lightly compressed. | As strict. The tests install the same files, though not from a package that is compressed as a release is. |
 | `test_a_full_destination_with_leave_keeps_its_guests_and_the_resident_waits`, 968730e4 | The source stands during the strikes. After 5 s it is cut off from etcd until the destination has listed. | A little looser. A source that called its guests home needlessly after those 5 s would no longer be seen. The assertions stand. |
+
+## A slow leader that etcd replaced first
+
+`test_a_leader_with_a_slow_disk_gives_way_and_is_named` failed in a whole run of ee531277, while over half of the processors' time was being stolen. Its syncs are delayed by 0.8 s, and etcd elects another leader after a silence of 1 s.
+The logs show such an election about a second into the fault, so the member had no lead left to hand over. The slow member was named, as it should be.
+
+If etcd's election comes first, the test now stages the fault once more, with the new leader. The delay and the assertions are as they were, and no failed assertion is tried again.
+A second reader found that a little looser, since a member that hands over only every second time could pass. The limit of two stagings is theirs.

@@ -43,19 +43,27 @@ def test_a_leader_with_a_slow_disk_gives_way_and_is_named(make_cluster, tmp_path
     cluster.add_hosts("a", "b")
     apply_herd(cluster)
     etcd = cluster.etcd
-    slow = etcd.leader()
-    (child,) = slow.children()
 
-    def is_named():
+    def is_named(slow):
         view = etcd.view_of(slow)
         return view["slow"] and "its disk is slow" in view["detail"]
 
-    with Delay("fdatasync", "800ms").within(child, tmp_path / "trace"):
-        wait_until(lambda: etcd.leader() is not slow and is_named(), "the slow leader to give way")
-        slow.wait_for_log("handing the lead to")
-        assert etcd.status()["state"] == "degraded"
-        drain = through_a_balancer(cluster, slow, "drain", "a", "--to", "b")
-        assert drain["state"] == "committed"
+    def slow_the_leader():
+        """False if etcd's own election came first, as it does if the machine stalls in a sync."""
+        etcd.wait_until_healthy()
+        slow = etcd.leader()
+        (child,) = slow.children()
+        logged = len(slow.log())
+        with Delay("fdatasync", "800ms").within(child, tmp_path / "trace"):
+            wait_until(lambda: etcd.leader() is not slow and is_named(slow), "another leader")
+            if "handing the lead to" not in slow.log()[logged:]:
+                return False
+            assert etcd.status()["state"] == "degraded"
+            drain = through_a_balancer(cluster, slow, "drain", "a", "--to", "b")
+            assert drain["state"] == "committed"
+        return True
+
+    assert slow_the_leader() or slow_the_leader(), "no slow leader gave way by itself"
     etcd.wait_until_healthy()
 
 

@@ -32,6 +32,7 @@ A name with hyphens is a script in `tests/cluster/defects`, whose first lines gi
 
 ### A report is untrue
 
+1. **A source that reads an abort in etcd before it hears the destination says only that this "has aborted".** The cause is then only in the destination's log. It was [seen once](restaged-tests.md#an-abort-that-was-read-before-its-reason-came), and has no test.
 1. **A migration that a restore has dropped is in no listing until its end is known,** and never if its source restarts first. The test is `test_a_migration_that_a_restore_has_dropped_is_listed_before_its_end`.
 
 ### A command hangs or fails, or an agent ends

@@ -186,7 +186,10 @@ def test_a_drain_without_a_link_gives_way_to_another_and_a_paused_one_does_not(c
     )
     assert b.show()["frames_used"] > 0, "a dry run takes nothing"
     cluster.cli(*other)
+    cluster.etcd.freeze()  # Or the source may first read the abort there, which gives no reason.
     cluster.hosts["a"].thaw()
+    cluster.hosts["a"].wait_for_log("needed the memory")
+    cluster.etcd.thaw()
     assert "needed the memory" in cluster.outcome(id)["reason"]
     assert cluster.placement() == {("a", "running"), ("b", "running")}
     assert b.show()["frames_peak"] * PAGE <= 12 * MIB
